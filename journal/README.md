@@ -24,7 +24,8 @@ Read these five first:
 | [contention](contention.md) | How can many batches share a few keys? | A bounded add can ask for escrow, and a crowded partition keeps doomed attempts out of its log. | Stands. Compare-and-set still loses 40% under overload. |
 | [busy-keys](busy-keys.md) | How does a row expire while it is always locked? | A batch deletes the expired rows that it depends on. | Stands. |
 | [routing-keys](routing-keys.md) | How do two keys share a partition? | By a separate routing key. Keys are hashed whole, as in Kafka. | Stands. |
-| [inspecting-outcomes](inspecting-outcomes.md) | How does a restarted caller learn whether its batch committed? | It inspects the request ID, or cancels it to make "no" final. | Stands. |
+| [inspecting-outcomes](inspecting-outcomes.md) | How does a restarted caller learn whether its batch committed? | It inspects the request ID, or cancels it to make "no" final. | Stands. `first-send` replaces its rule for late cancellations. |
+| [first-send](first-send.md) | What keeps a late retry under a chosen ID from running again? | The ID has the date of its first send, and only its partition judges it. | Stands. |
 | [ordered-tables](ordered-tables.md) | How are the last 50 rows found quickly? | Replicas keep the indexes of scans, and a node merges the groups' pages. | Stands. |
 | [scans](scans.md) | How is a hash table listed? | From an ordered index that exists only while it is used, a bounded step for each request. | Stands. |
 | [table-snapshots](table-snapshots.md) | How does a scan see whole batches? | Leaders pause for one round trip, every replica keeps old rows, and each home settles what was undecided. | Stands. |

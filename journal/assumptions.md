@@ -73,7 +73,7 @@ If all machines are paused and their wall clocks are then put right, that reads 
 | Clocks run fast on a minority that shares its partitions. | [Bug 3104](bugs/bug-3104-fast-minority.md). |
 | Clocks come back behind. | [Bug 1610](bugs/bug-1610-clocks-come-back-behind.md). New boot IDs show that there was a stop. |
 | A reader needs the date of an event from a doubt. | [Bug 2603](bugs/bug-2603-events-of-a-doubt-are-dated-early.md). |
-| A chosen ID is sent after its time. | [Bug 1111](bugs/bug-1111-late-retry-runs-again.md), and [bug 2651](bugs/bug-2651-retry-after-a-late-cancel.md) if it was cancelled. |
+| A chosen ID is sent after its time. | It is too old: see [first-send](first-send.md). |
 | An image of the nodes' memory runs on their tier. | [Bug 2210](bugs/bug-2210-image-of-memory-deletes-objects.md). |
 
 ## An independent review

@@ -70,9 +70,9 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 45. A request ID, generated or chosen, applies at most once: by any route, with concurrent copies, and across failover, snapshot and full restart. *(guarantees, Outcomes)*
 46. Every retry gets the first final outcome, with the same versions, offsets and reads, even after its table or stream was dropped, and never fails on its own first attempt. At most one response is not marked as a replay. After `forget values` a receipt may lack its reads. *(guarantees, Outcomes; api, Request IDs; runbooks, KoreNearLimit)*
 47. "Aborted" is final, and "not attempted" is certain for that copy. A library says "not attempted" only if no copy that it sent can have run. *(guarantees, Outcomes; api, The four outcomes)*
-48. A generated ID is remembered for the ID window (60 s by default). Past it, a retry gets its final outcome or "too old", and is not run. A chosen ID is remembered for at least its time to keep, unless an operator runs `forget ids`. *(guarantees, Outcomes; api, Request IDs)*
+48. A generated ID is remembered for the ID window (60 s by default). Past it, a retry gets its final outcome or "too old", and is not run. So does a chosen ID, past its first send and its time to keep, or after `forget ids`. An undated one is remembered for at least its time to keep, which is 10 minutes or more, unless an operator runs `forget ids`. *(guarantees, Outcomes; api, Request IDs)*
 49. One ID cannot serve two different batches: the second is `id_reused`, and is neither applied nor answered as committed. *(guarantees, Outcomes)*
-50. `inspect` and `cancel` agree with the batch's outcome: while the ID is kept, nobody is told "no outcome" after anybody was told a final one, and exactly one of a batch and its `cancel` wins. A cancelled chosen ID is reported as cancelled only if its first send is known to be within its time to keep, and otherwise as `too_old`. *(api, Did it commit?; guarantees, Outcomes)*
+50. `inspect` and `cancel` agree with the batch's outcome: while the ID is kept, nobody is told "no outcome" after anybody was told a final one, and exactly one of a batch and its `cancel` wins. A cancel needs a chosen ID's first send, and is "too old" past its time to keep. *(api, Did it commit?; guarantees, Outcomes)*
 51. Over gRPC only a committed batch has the status OK, and each error carries its outcome in its details. *(api, The four outcomes; kore.proto)*
 
 ## G. Change streams, timers and scans
@@ -319,7 +319,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 219. In TypeScript, `commit` resolves only if the batch committed. A `signal` that ends the wait for a sent batch gives `UnknownOutcomeError`, and if the error is the signal's own reason, nothing was applied. *(sdk/typescript/README, Commit a batch)*
 220. In every library the three kinds of error can be told apart, and an unknown outcome carries its ID. A cancelled context in Go, or an interrupt in Java, is an unknown outcome once the batch was sent. One client may be shared by a whole process. *(protocol, Outcomes and retries; each library's README)*
 221. `update`, in all five libraries, commits only if the keys that it read have not changed, and otherwise reads again. *(tutorial, Refund it; each library's README)*
-222. A library resends a batch with a chosen ID that may have run only while the ID has over 2 minutes left. It dates each copy, so one that is delayed until the ID is forgotten is not applied. *(api, Request IDs; protocol, Request IDs)*
+222. A chosen ID needs the time of its first send, unless it is called undated. No library defaults either, and a copy that is delayed until a dated ID is forgotten is not applied. *(api, Request IDs; protocol, Request IDs)*
 223. Generated IDs do not repeat across forks, seeds or processes that start together. A library corrects a clock that is an hour fast, and never replaces an ID that the application gave. *(protocol, Request IDs; sdk/README, The conformance suite)*
 224. A failed `inspect` or `cancel` is never reported so that it could be taken for the batch's own outcome. *(protocol, Outcomes and retries; http, Retries)*
 225. A tail or a member never goes on in a new stream of the same name: it fails. A tail of a whole stream reads added partitions from offset 0. *(protocol, Tails; groups, Looking after groups)*

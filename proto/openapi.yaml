@@ -23,15 +23,15 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: The batch is applied at most once under this key, and a retry gets the first final outcome.
+          description: The batch is applied at most once under this key, and a retry gets the first final outcome. It needs Idempotency-First-Sent, or else an explicit Idempotency-Keep.
           schema: { type: string, minLength: 1, maxLength: 256 }
         - name: Idempotency-First-Sent
           in: header
-          description: When the batch was first sent. Near the end of Idempotency-Keep or past it, the batch is not run, and the response is that of a cancellation.
+          description: When the batch was first sent. Every retry must repeat it. Once Idempotency-Keep has passed since then, the batch is not run, and is unknown as too_old.
           schema: { type: string, format: date-time }
         - name: Idempotency-Keep
           in: header
-          description: How long the key is remembered. After that it is new again.
+          description: How long the key is remembered from its first send. Without Idempotency-First-Sent it must be given, and be at least 10m, and a retry after that time is applied again.
           schema: { type: string, default: 24h }
         - name: Kore-Request-Id
           in: header
@@ -67,7 +67,7 @@ paths:
       summary: Looks up a batch's outcome by its request ID, and changes nothing.
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
-        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old. So is a cancelled key without this header, or an aborted one in its last 10 seconds.", schema: { type: string, format: date-time } }
+        - { name: Idempotency-First-Sent, in: header, description: "The time that the batch was sent with. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old.", schema: { type: string, format: date-time } }
         - { name: Idempotency-Keep, in: header, description: The time to keep that the batch was sent with., schema: { type: string, default: 24h } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
@@ -99,8 +99,8 @@ paths:
       summary: Aborts a request ID unless it has an outcome, and returns the batch's final outcome.
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
-        - { name: Idempotency-First-Sent, in: header, description: "When the batch was first sent, in UTC. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old. So is a cancelled key without this header, or an aborted one in its last 10 seconds.", schema: { type: string, format: date-time } }
-        - { name: Idempotency-Keep, in: header, description: How long the key stays cancelled. Give what the batch was sent with., schema: { type: string, default: 24h } }
+        - { name: Idempotency-First-Sent, in: header, description: "The time that the batch was sent with. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old.", schema: { type: string, format: date-time } }
+        - { name: Idempotency-Keep, in: header, description: The time to keep that the batch was sent with. A cancel also needs Idempotency-First-Sent., schema: { type: string, default: 24h } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:

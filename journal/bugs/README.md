@@ -437,7 +437,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1428-revision-repeats-after-restore](bug-1428-revision-repeats-after-restore.md) | Two changes that each required the same revision could both pass. | A revision always rises. | Fixed. |
 | [bug-1429-final-point-before-changes](bug-1429-final-point-before-changes.md) | A change event could get another offset on the standby than at the first site. | It waits for every write. | Fixed. |
 | [bug-1430-stuck-replica-fails-backup](bug-1430-stuck-replica-fails-backup.md) | With `--stall-timeout` under ten seconds, one hung or full disk failed every backup. | It goes on at the deadline. | Fixed. |
-| [bug-1111-late-retry-runs-again](bug-1111-late-retry-runs-again.md) | A retry after its chosen ID's time ran again. | One that says when it was first sent cancels the ID, on every interface. Libraries say so by themselves. | Open for a retry with no time. |
+| [bug-1111-late-retry-runs-again](bug-1111-late-retry-runs-again.md) | A retry after its chosen ID's time ran again. | A chosen ID needs the date of its first send. | Fixed. |
 | [bug-1112-export-copies-an-early-expiry](bug-1112-export-copies-an-early-expiry.md) | A key that is put between an unnoticed pause and a reboot is exported with an early expiry. | | Open. |
 | [bug-1113-rolling-restart-ends-scans](bug-1113-rolling-restart-ends-scans.md) | A scan ends once every replica of a partition has restarted. | | Open. |
 | [bug-1512-restart-forgets-revoked-keys](bug-1512-restart-forgets-revoked-keys.md) | A starting node believed a removed seed, even if it had known of the removal. | The identity file keeps the revocations. | Fixed. |
@@ -613,7 +613,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2253-bad-mirror-stops-a-lone-node](bug-2253-bad-mirror-stops-a-lone-node.md) | A bad sector in one copy of its map stopped a lone node. | It uses the other copy. | Fixed. |
 | [bug-2450-inspect-hides-a-forgotten-commit](bug-2450-inspect-hides-a-forgotten-commit.md) | HTTP's inspection said `no_outcome` of a forgotten commit. | It says `too_old` once cluster time is past the first send plus the time to keep. | Fixed. |
 | [bug-2451-far-import-with-expiries](bug-2451-far-import-with-expiries.md) | A distant import with expiries sent one batch at a time. | It sends more while its batches hardly wait for each other. | Fixed. |
-| [bug-2452-clock-set-back](bug-2452-clock-set-back.md) | A clock that was set back made a late retry run again. | Each library also keeps a monotonic time. | Open for a time that the caller stores. |
+| [bug-2452-clock-set-back](bug-2452-clock-set-back.md) | A clock that was set back made a late retry run again. | The partition keeps the ID until its first send and its time to keep have passed. | Fixed. |
 | [bug-2801-tail-spins-after-a-transaction](bug-2801-tail-spins-after-a-transaction.md) | A tail spun for ever on a partition that had had a Kafka transaction. | It marks the cache as stale. | Fixed. |
 | [bug-2350-zombie-inherits-a-shared-id](bug-2350-zombie-inherits-a-shared-id.md) | A zombie that took a shared transactional ID paid twice after its successor had restarted. | Only the client that committed an offset may go back from it. | Fixed. |
 | [bug-2351-overtaken-zombie-with-no-owner](bug-2351-overtaken-zombie-with-no-owner.md) | A zombie that had been overtaken paid twice once its successor had stopped. | The commit asks whether the group has had members. | Fixed. |
@@ -673,7 +673,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2050-log-passes-its-size](bug-2050-log-passes-its-size.md) | A follower's log can still pass `--log-size`, and so can a very small one. | None. | Open. |
 | [bug-2051-restart-with-room-for-one-mark](bug-2051-restart-with-room-for-one-mark.md) | A follower that restarted with room for one mark stopped reads. | On a full disk it sends heartbeats until it has learned the time. | Fixed. |
 | [bug-2650-restore-hides-a-new-step](bug-2650-restore-hides-a-new-step.md) | A restore did not say that a backup of 0.1.0 needs `accept-clocks` with NTP too. | It says so. | The step stays, as a cost of bug 2600. |
-| [bug-2651-retry-after-a-late-cancel](bug-2651-retry-after-a-late-cancel.md) | After a late cancel, a retry of a committed batch is aborted. | None. To answer "too old" let a cancelled batch commit. | Open. |
+| [bug-2651-retry-after-a-late-cancel](bug-2651-retry-after-a-late-cancel.md) | After a late cancel, a retry of a committed batch is aborted. | A late cancel stores nothing, and an undated one is refused. | Fixed. |
 | [bug-3100-outvoted-node-keeps-a-lead](bug-3100-outvoted-node-keeps-a-lead.md) | A node that was outvoted stayed up to 100 ms ahead. | A reading of a clock is as exact as a round trip. | Fixed. |
 | [bug-3101-search-in-a-doubt-goes-too-far-back](bug-3101-search-in-a-doubt-goes-too-far-back.md) | Kafka's search by time went too far back in a doubt. | The stop's bound is narrower, and the check knows of early dates. | Fixed. |
 | [bug-3102-fresh-id-too-old-in-a-doubt](bug-3102-fresh-id-too-old-in-a-doubt.md) | In a doubt, HTTP called a fresh ID too old. | It says that the clocks are in doubt. | Fixed. |

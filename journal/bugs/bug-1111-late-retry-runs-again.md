@@ -1,6 +1,6 @@
 # A retry after its chosen ID's time runs again
 
-**A retry that says when it was first sent cannot run twice, on any interface, and each library says so by itself after an unknown outcome. It stays open for a retry that has no time. Nothing can fix that.**
+**Fixed. A chosen ID now needs the date of its first send: see [first-send](../first-send.md).** What follows is the earlier attempt, which held the interface fixed.
 
 - **Found by** a review of the assumptions.
 - **It shows** when a caller gets "unknown", waits longer than the ID is kept, and sends the batch again. It is applied a second time.

@@ -1,6 +1,6 @@
 # Bug 2452: a clock that is set back makes a late retry run again
 
-**Fixed for the time that a library keeps with an unknown outcome. Open for a time that the caller stores, or sends to a node.**
+**Fixed. The partition now keeps an ID until its own date has passed, so no caller's clock counts: see [first-send](../first-send.md).** What follows is the earlier attempt, which held the interface fixed.
 
 **Who found it.** An independent test of the fix of [bug 1111](bug-1111-late-retry-runs-again.md).
 

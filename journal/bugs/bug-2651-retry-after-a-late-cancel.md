@@ -1,6 +1,6 @@
 # Bug 2651: after a late cancel, a retry of a committed batch is aborted
 
-**This is open. The fix that was tried made a cancelled batch commit.**
+**Fixed. A late cancel now stores nothing, and an undated one is refused: see [first-send](../first-send.md).** What follows is the earlier attempt, which held the interface fixed.
 
 **Found by.** A review of [the assumptions](../assumptions.md), and then on real processes. It had left their table with no known issue.
 

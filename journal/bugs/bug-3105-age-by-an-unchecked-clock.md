@@ -1,6 +1,6 @@
 # Bug 3105: a node judged an ID's age by whichever clock was at hand
 
-**One rule, [`CallersTime`](../../crates/core/model/src/id_age.rs), now gives an age two bounds. A node reports a stored abort only after its peers have checked its time.**
+**One rule, `CallersTime`, now gives an age two bounds. A node reports a stored abort only after its peers have checked its time.** [first-send](../first-send.md) has replaced it.
 
 **Found by.** An independent test of the core, on real processes.
 

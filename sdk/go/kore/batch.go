@@ -3,7 +3,6 @@ package kore
 import (
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"example.com/kore/sdk/go/korepb"
@@ -69,10 +68,6 @@ type Batch struct {
 	events     []appended
 	offsets    *korepb.OffsetCommit
 	trace      string
-	// unsettled is when the first call under a chosen ID began whose outcome is still unknown, or nil.
-	unsettled *atomic.Pointer[time.Time]
-	// onlyReplays gives every copy a date that is too old to run.
-	onlyReplays bool
 }
 
 type conditionKind uint8
@@ -126,9 +121,6 @@ func NewBatch() *Batch { return new(Batch) }
 
 // WithID sets the request ID. A batch without one gets a new ID each time that it is committed.
 func (b *Batch) WithID(id RequestID) *Batch {
-	if id.isChosen && (!b.id.isChosen || id.name != b.id.name || id.routing != b.id.routing) {
-		b.unsettled = new(atomic.Pointer[time.Time])
-	}
 	b.id = id
 	return b
 }

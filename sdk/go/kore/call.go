@@ -14,9 +14,6 @@ import (
 // leadership transfers in a row: its home's and another partition's.
 const immediateRetries = 2
 
-// copyDelay is how late a copy may arrive. It is TCP's maximum segment lifetime.
-const copyDelay = 2 * time.Minute
-
 // request is what a call sends, and where.
 type request struct {
 	// route returns the group to send to. It runs for each copy, because the map may change.
@@ -39,7 +36,6 @@ type request struct {
 	// an earlier copy may have run, and needs to know why the last was invalid.
 	isRepeatable bool
 	isGet        bool
-	onlyReplays  bool
 }
 
 // call is one request across all its copies. It runs on its caller's goroutine.
@@ -61,9 +57,6 @@ type call struct {
 	// unknown is set once any copy may have run.
 	unknown     Reason
 	lastRefusal *NotAttemptedError
-	// dateMs is the date of a chosen ID's first copy that may have run, or else of its last.
-	// A copy with noDateMs cannot have run.
-	dateMs uint64
 	// isRepeat is set if the call repeats one that has just failed. Each copy then needs a turn.
 	isRepeat bool
 	hasTurn  bool
@@ -73,6 +66,9 @@ type call struct {
 // do runs the request until it has a response that is neither not_attempted nor unknown.
 func (c *Client) do(ctx context.Context, req request) (result, error) {
 	timeout := c.config.Timeout + req.hold
+	if req.id.isUndated {
+		timeout = min(timeout, undatedTimeoutMax)
+	}
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(timeout, time.Until(deadline))
 	}
@@ -105,20 +101,6 @@ func (c *call) run() (result, error) {
 			continue
 		}
 		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup}
-		if c.onlyReplays {
-			options.dateMs = noDateMs
-		} else if c.id.isChosen && !c.isRepeatable {
-			nowMs := router.clock.dateMs()
-			// No copy of a retry may outlive the ID, however long it waits.
-			if !c.id.firstSent.IsZero() {
-				overdue := ageMax(c.id.firstSent) - max(c.id.keep-copyDelay, 0)
-				nowMs -= min(uint64(max(overdue.Milliseconds(), 0)), nowMs-noDateMs)
-			}
-			if c.unknown == "" || c.dateMs == noDateMs {
-				c.dateMs = nowMs
-			}
-			options.dateMs = laterDateMs(c.dateMs, nowMs, c.id.keep)
-		}
 		if c.batch != nil {
 			if options.coordinator = router.hotHomes.coordinator(m, g, c.batch, now); options.coordinator != noGroup {
 				g = options.coordinator
@@ -198,18 +180,11 @@ func (c *call) send(p *pipeline, g group, now time.Duration, options callOptions
 	return <-a.done, nil
 }
 
-const dateRefused = "the copy's date was refused"
-
 // interpret returns why the response leaves the outcome unknown, or why the copy was not attempted.
 // It returns neither for any other response, which is final.
 func (c *call) interpret(response *korepb.CallResponse, from uint32, sentTo group, options callOptions) (Reason, *NotAttemptedError) {
 	refusal, groupError := response.GetNotAttempted(), response.GetGroup().GetError()
 	if unknown, ok := response.GetResponse().(*korepb.CallResponse_Unknown); ok {
-		if options.dateMs != 0 && !c.onlyReplays && unknownReason(unknown.Unknown) == TooOld {
-			// Only this copy was refused, for its date. The next may have a better one.
-			c.client.router.refreshFor(sentTo)
-			return "", &NotAttemptedError{Reason: Unavailable, Detail: dateRefused}
-		}
 		return unknownReason(unknown.Unknown), nil
 	}
 	if groupError != nil {
@@ -246,10 +221,6 @@ func (c *call) prepareRetry(lost Reason, refusal *NotAttemptedError) error {
 	isFree := lost == Interrupted
 	if refusal == nil {
 		c.unknown = lost
-		// That copy may have started the ID's lifetime, and no other may outlive it.
-		if c.id.isChosen && !c.isRepeatable {
-			c.deadline = c.began + min(c.deadline-c.began, c.id.keep-copyDelay)
-		}
 	} else if refusal.Invalid {
 		return c.handleInvalid(refusal, false)
 	} else if isFree = refusal.Reason == notLeader; !isFree {
@@ -264,9 +235,7 @@ func (c *call) prepareRetry(lost Reason, refusal *NotAttemptedError) error {
 	if !isFree || c.copies > immediateRetries {
 		pause += backoff(c.copies - 1)
 	}
-	// A refused date is no sign of overload, and all of the client's calls share the date.
-	isExempt := c.hasLostLeader || refusal != nil && refusal.Detail == dateRefused
-	if monotonic()+pause >= c.retryCutoff || c.cause() != nil || !(isExempt || c.client.budget.spend()) {
+	if monotonic()+pause >= c.retryCutoff || c.cause() != nil || !(c.hasLostLeader || c.client.budget.spend()) {
 		return c.giveUp()
 	}
 	c.wait(nil, pause)

@@ -201,20 +201,6 @@ func TestTheBudgetBoundsRetriesToABusyNode(t *testing.T) {
 	}
 }
 
-func TestARefusedDateDoesNotUseTheBudget(t *testing.T) {
-	client, _ := connectScripted(t, time.Minute, committed, tooOld, tooOld, committed)
-	// This connects first, because a call that has waited for a leader is exempt.
-	if err := put(t.Context(), client); err != nil {
-		t.Fatal(err)
-	}
-	for client.budget.spend() {
-	}
-	batch := NewBatch().Put(Key{Table: "t", Name: "k"}, nil).WithID(ChosenID("pay", time.Hour))
-	if _, err := client.Commit(t.Context(), batch); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestIDsAreDatedByClusterTimeOnceOneIsRefused(t *testing.T) {
 	client, node := connectScripted(t, time.Minute, fromFuture, committed)
 	age := func() time.Duration {
@@ -254,17 +240,6 @@ func TestAnOversizedBatchIsNotSent(t *testing.T) {
 	_, err := client.Put(t.Context(), Key{Table: "t", Name: "k"}, make([]byte, messageBytesMax))
 	if !errors.Is(err, TooLarge) || len(node.received()) > 0 {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestALaterCopysDateTrailsThePresentUntilItCouldOutliveTheID(t *testing.T) {
-	for now, want := range map[uint64]uint64{0: 1000, 61_000: 1000, 200_000: 139_999, 900_000: 480_999} {
-		if got := laterDateMs(1000, now, 10*time.Minute); got != want {
-			t.Errorf("at %d the date is %d, not %d", now, got, want)
-		}
-	}
-	if got := laterDateMs(1001, 900_000, time.Minute); got != 1000 {
-		t.Errorf("the date of a short-lived ID is %d", got)
 	}
 }
 

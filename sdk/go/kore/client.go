@@ -65,9 +65,6 @@ func (c *Client) Commit(ctx context.Context, batch *Batch) (*Receipt, error) {
 	if count := batch.elements(); count > elementsMax {
 		return nil, invalid(TooLarge, "the batch has about %d parts and headers", count)
 	}
-	if batch.id.isChosen {
-		return c.commitChosen(ctx, batch)
-	}
 	if !batch.id.IsZero() || batch.isReadOnly() {
 		return c.commitAs(ctx, batch, batch.id)
 	}
@@ -95,7 +92,7 @@ func (c *Client) commitAs(ctx context.Context, batch *Batch, id RequestID) (*Rec
 	}
 	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.route(batch, id) }
 	hasPartitions := func(m *clusterMap) bool { return m.hasPartitions(batch, id) }
-	r, err := c.do(ctx, request{route: route, body: e.out, batch: batch, id: id, hasPartitions: hasPartitions, onlyReplays: batch.onlyReplays})
+	r, err := c.do(ctx, request{route: route, body: e.out, batch: batch, id: id, hasPartitions: hasPartitions})
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,6 @@ type idClock struct {
 	reading atomic.Pointer[clockReading]
 	// isWallFast is set once the cluster has refused an ID as from the future.
 	isWallFast atomic.Bool
-	date       atomic.Pointer[clockReading]
 }
 
 // clockReading is the cluster time that a node last reported, and when that report arrived.
@@ -52,36 +51,4 @@ func (c *idClock) nowMs() uint64 {
 		wall -= uint64(reading.wallLeadMs)
 	}
 	return max(wall, reading.clusterMs+uint64((monotonic()-reading.at).Milliseconds()))
-}
-
-func (c *idClock) observeDate(dateMs uint64) {
-	c.date.Store(&clockReading{clusterMs: dateMs, at: monotonic()})
-}
-
-// noDateMs is a date that is always too old.
-const noDateMs = 1
-
-// dateMs returns the date for a copy of a batch with a chosen ID. No wall clock counts for it. Until a
-// node has told us the date, it is noDateMs.
-func (c *idClock) dateMs() uint64 {
-	reading := c.date.Load()
-	if reading == nil {
-		return noDateMs
-	}
-	return reading.clusterMs + uint64((monotonic() - reading.at).Milliseconds())
-}
-
-// laterDateMs returns the date for a later copy of a call, whose first copy that may have run had the date
-// first. It trails now, so that the copy is not too old. But it stops where the copy could outlive the ID.
-// It is odd if it has moved on from first, and even otherwise.
-func laterDateMs(first, now uint64, keep time.Duration) uint64 {
-	if first == noDateMs {
-		return first
-	}
-	first &^= 1
-	trailing := now - min(now, uint64(copyDelay.Milliseconds())/2)
-	if date := min(trailing, first+uint64(max(keep-copyDelay, 0).Milliseconds())); date > first {
-		return (date - 1) | 1
-	}
-	return first
 }

@@ -89,10 +89,17 @@ func TestConcurrentUpdatesLoseNothing(t *testing.T) {
 
 func TestAFailedLookUpIsNeverTakenForTheBatchsFate(t *testing.T) {
 	ctx, client, _ := connect(t)
-	_, err := client.Inspect(ctx, kore.ChosenID("", time.Minute))
+	_, err := client.Inspect(ctx, kore.ChosenID("", time.Now(), time.Minute))
 	if !errors.Is(err, kore.ErrUnknownOutcome) || errors.Is(err, kore.ErrNotAttempted) || kore.IsRetryable(err) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAChosenIDWithTheZeroTimeIsRefused(t *testing.T) {
+	ctx, client, name := connect(t)
+	batch := kore.NewBatch().Put(kore.Key{Table: name, Name: "order"}, []byte("paid"))
+	_, err := client.Commit(ctx, batch.WithID(kore.ChosenID(name, time.Time{}, time.Hour)))
+	is(t, err, kore.Malformed)
 }
 
 func TestScansPageAndSelect(t *testing.T) {

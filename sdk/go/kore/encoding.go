@@ -22,8 +22,6 @@ type callOptions struct {
 	timeout time.Duration
 	// coordinator is noGroup unless a hot home's batch goes to another partition's leader.
 	coordinator group
-	// dateMs is zero unless the request is a batch with a chosen ID.
-	dateMs uint64
 }
 
 func (o callOptions) timeoutMs() uint32 { return uint32(min(max(o.timeout.Milliseconds(), 1), 60_000)) }
@@ -55,9 +53,6 @@ func appendCall(out []byte, correlationID uint64, options callOptions, body []by
 	e.varint(2, 1)
 	if options.coordinator != noGroup {
 		e.varint(3, uint64(options.coordinator))
-	}
-	if options.dateMs != 0 {
-		e.varint(5, options.dateMs)
 	}
 	e.end(start)
 	e.out = append(e.out, body...)

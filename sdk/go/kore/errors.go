@@ -155,8 +155,7 @@ func (e *NotAttemptedError) Unwrap() []error { return withCause(e.Cause, ErrNotA
 // UnknownOutcomeError means that a write may have committed, or may still commit.
 type UnknownOutcomeError struct {
 	Reason Reason
-	// ID is the batch's request ID. Commit the same batch with it to learn the outcome. A chosen ID
-	// comes with the time of its first send, as from [RequestID.WithFirstSent].
+	// ID is the batch's request ID. Commit the same batch with it to learn the outcome.
 	ID RequestID
 	// Cause is what ended the call, if not its timeout: the context's error, [ErrClosed], or the
 	// refusal of a later copy.

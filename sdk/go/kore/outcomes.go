@@ -3,65 +3,28 @@ package kore
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
-	"time"
 
 	"example.com/kore/sdk/go/korepb"
 )
 
 // Inspect answers "did this batch commit?", and changes nothing. It returns the receipt, an
 // [*AbortedError], or else an [*UnknownOutcomeError]: with [NoOutcome] if a copy of the batch may
-// still arrive, with [TooOld] if the ID may have been forgotten, or with why the lookup failed.
+// still arrive, with [TooOld] if the ID is forgotten, or with why the lookup failed.
 func (c *Client) Inspect(ctx context.Context, id RequestID) (*Receipt, error) {
-	return c.lookUp(ctx, id, time.Time{}, &korepb.Call{Request: &korepb.Call_Inspect{Inspect: id.message()}})
+	return c.lookUp(ctx, id, &korepb.Call{Request: &korepb.Call_Inspect{Inspect: id.message()}})
 }
 
 // Cancel is like Inspect, but gives a final answer: an ID with no outcome is aborted as [Cancelled], so
 // that its batch can never commit. A batch that has committed stays committed. It is safe to retry.
 //
-// A chosen ID does not show its age, so its batch may have committed and been forgotten. Its cancellation
-// is therefore an unknown outcome, as [TooOld]. Use [Client.CancelSince] for it.
+// A chosen ID needs the first send and the time to keep that its batch was sent with.
 func (c *Client) Cancel(ctx context.Context, id RequestID) (*Receipt, error) {
-	return c.CancelSince(ctx, id, time.Time{})
-}
-
-// CancelSince is like Cancel, for a chosen ID. The outcome is [TooOld] only if the ID's time to keep, less 10 s,
-// has passed since firstSent, and the ID is then still cancelled. That must be the time that the batch was
-// sent with.
-func (c *Client) CancelSince(ctx context.Context, id RequestID, firstSent time.Time) (*Receipt, error) {
-	return c.lookUp(ctx, id, firstSent, &korepb.Call{Request: &korepb.Call_Cancel{Cancel: id.message()}})
-}
-
-// A first send that is over clockSkewMax in the future is from a wrong clock, so the batch may have any age.
-const clockSkewMax = 10 * time.Second
-
-// mayHideACommit says whether the batch may have committed and been forgotten before this error was
-// stored. With no time of the first send, any cancellation may have come too late.
-func mayHideACommit(id RequestID, firstSent time.Time, err error) bool {
-	if firstSent.IsZero() {
-		return id.isChosen && errors.Is(err, Cancelled)
-	}
-	return id.isChosen && errors.Is(err, ErrAborted) && ageMax(firstSent) >= id.keep
-}
-
-// ageMax allows for a time of another machine, whose clock is a little fast.
-func ageMax(firstSent time.Time) time.Duration {
-	return min(ageOf(firstSent), math.MaxInt64-clockSkewMax) + clockSkewMax
-}
-
-// ageOf asks both clocks, because the wall clock can be set back, and the monotonic one stops in a suspend.
-func ageOf(firstSent time.Time) time.Duration {
-	if age := time.Since(firstSent.Round(0)); age >= -clockSkewMax {
-		return max(age, time.Since(firstSent))
-	}
-	return math.MaxInt64
+	return c.lookUp(ctx, id, &korepb.Call{Request: &korepb.Call_Cancel{Cancel: id.message()}})
 }
 
 // lookUp never fails as not attempted, which a caller could take for the fate of the batch.
-func (c *Client) lookUp(ctx context.Context, id RequestID, firstSent time.Time, message *korepb.Call) (*Receipt, error) {
-	// Protobuf merges these with the options of each copy.
-	message.Options = &korepb.CallOptions{ChecksIdAge: true}
+func (c *Client) lookUp(ctx context.Context, id RequestID, message *korepb.Call) (*Receipt, error) {
 	r, err := c.ask(ctx, func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfID(id) }, message)
 	var (
 		refusal *NotAttemptedError
@@ -76,11 +39,7 @@ func (c *Client) lookUp(ctx context.Context, id RequestID, firstSent time.Time, 
 	case refusal != nil:
 		return nil, &UnknownOutcomeError{Reason: TimedOut, ID: id, Cause: errors.Join(opaque(refusal), refusal.Cause)}
 	}
-	receipt, err := r.outcome(&Batch{}, id)
-	if mayHideACommit(id, firstSent, err) {
-		return nil, &UnknownOutcomeError{Reason: TooOld, ID: id}
-	}
-	return receipt, err
+	return r.outcome(&Batch{}, id)
 }
 
 // Update is a read-modify-write. It reads the keys at one instant, and commits the batch that decide

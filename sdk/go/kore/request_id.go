@@ -16,32 +16,31 @@ type RequestID struct {
 	name      string
 	routing   string
 	keep      time.Duration
-	// firstSent has a monotonic reading too. It is zero if it is not known.
-	firstSent time.Time
+	// firstSentMs is zero if it was not given.
+	firstSentMs uint64
+	isUndated   bool
 }
 
-// ChosenID returns an ID that the application picks, like an idempotency key. The cluster remembers
-// it for the given time. For a later retry, see [RequestID.WithFirstSent].
-func ChosenID(name string, keep time.Duration) RequestID {
-	return RequestID{isChosen: true, name: name, keep: keep}
+// undatedTimeoutMax is half of an undated ID's shortest time to keep, so that no copy of a call finds the
+// ID forgotten.
+const undatedTimeoutMax = 5 * time.Minute
+
+// ChosenID returns an ID that the application picks, like an idempotency key. firstSent is when its batch
+// was first sent. Note it once, before that send, and store it with the name if the program may restart.
+// A retry that gives the same time is never applied again: keep after that, it is [TooOld].
+func ChosenID(name string, firstSent time.Time, keep time.Duration) RequestID {
+	return RequestID{isChosen: true, name: name, keep: keep, firstSentMs: uint64(max(firstSent.UnixMilli(), 0))}
+}
+
+// UndatedID returns a chosen ID with no time of its first send. It is new again keep after its batch ran,
+// and a retry is then applied a second time. It cannot be cancelled, and keep must be at least 10 minutes.
+func UndatedID(name string, keep time.Duration) RequestID {
+	return RequestID{isChosen: true, name: name, keep: keep, isUndated: true}
 }
 
 // RoutedBy stores a chosen ID on the partition of a routing key, which becomes part of the ID.
 func (id RequestID) RoutedBy(routingKey string) RequestID {
 	id.routing = routingKey
-	return id
-}
-
-// WithFirstSent says when a chosen ID's batch was first sent, so that a retry after its time to keep is
-// not applied again. A [Batch] that has itself had an unknown outcome knows that already.
-func (id RequestID) WithFirstSent(firstSent time.Time) RequestID {
-	if !firstSent.IsZero() {
-		id.firstSent = firstSent
-		// A stored time has lost its monotonic reading, and gets a new one.
-		if now := time.Now(); firstSent == firstSent.Round(0) {
-			id.firstSent = now.Add(firstSent.Sub(now))
-		}
-	}
 	return id
 }
 
@@ -79,7 +78,11 @@ func (id RequestID) message() *korepb.RequestId {
 	if !id.isChosen {
 		return &korepb.RequestId{Kind: &korepb.RequestId_Generated{Generated: &korepb.GeneratedId{High: id.high, Low: id.low}}}
 	}
-	chosen := &korepb.ChosenId{Name: []byte(id.name), KeepMs: millis(id.keep)}
+	chosen := &korepb.ChosenId{Name: []byte(id.name), KeepMs: millis(id.keep), Undated: id.isUndated}
+	if id.firstSentMs != 0 {
+		chosen.FirstSentMs = new(uint64)
+		*chosen.FirstSentMs = id.firstSentMs
+	}
 	if id.routing != "" {
 		chosen.RoutingKey = []byte(id.routing)
 	}

@@ -284,9 +284,6 @@ func (r *router) applyDescription(d *korepb.ClusterDescription, askedAt time.Dur
 	if d.Map.GetVersion() > current.version {
 		r.setMap(newClusterMap(d.Map))
 	}
-	if d.DateMs != nil {
-		r.clock.observeDate(*d.DateMs)
-	}
 	if d.TimeMs != nil {
 		r.clock.observe(*d.TimeMs, askedAt)
 	}

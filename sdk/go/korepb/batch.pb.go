@@ -49,10 +49,6 @@ type Batch struct {
 	// changes an outcome: a retry may have another, and it is left out if it is not valid or would take
 	// the batch over a limit.
 	Traceparent string `protobuf:"bytes,8,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
-	// For a retry under a chosen ID: when the batch was first sent, in milliseconds since the Unix
-	// epoch. Near the end of the ID's `keep_ms` or past it, the node cancels the ID and does not run
-	// the batch. It then gets its first outcome, `cancelled` or `UNKNOWN_OUTCOME_TOO_OLD`.
-	FirstSentMs *uint64 `protobuf:"varint,9,opt,name=first_sent_ms,json=firstSentMs,proto3,oneof" json:"first_sent_ms,omitempty"`
 	// For a `direct` call: refuse the batch if it commits an offset past its partition's end, as the node
 	// does for any other call. That takes a round trip, which an offset that was read does not need.
 	ChecksOffsets bool `protobuf:"varint,10,opt,name=checks_offsets,json=checksOffsets,proto3" json:"checks_offsets,omitempty"`
@@ -144,13 +140,6 @@ func (x *Batch) GetTraceparent() string {
 		return x.Traceparent
 	}
 	return ""
-}
-
-func (x *Batch) GetFirstSentMs() uint64 {
-	if x != nil && x.FirstSentMs != nil {
-		return *x.FirstSentMs
-	}
-	return 0
 }
 
 func (x *Batch) GetChecksOffsets() bool {
@@ -303,18 +292,27 @@ func (x *GeneratedId) GetLow() uint64 {
 	return 0
 }
 
-// An ID that the application chooses, like an idempotency key.
+// An ID that the application chooses, like an idempotency key. It needs either `first_sent_ms` or
+// `undated`.
 type ChosenId struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must not be empty. With the routing key it may have 256 bytes.
 	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// How long the cluster remembers the ID, from 1 ms to 100 years. After that the ID is new again,
-	// and a retry with no `Batch.first_sent_ms` would be applied a second time.
+	// How long the cluster remembers the ID, from 1 ms to 100 years. A retry, an inspection and a
+	// cancellation must give the same.
 	KeepMs uint64 `protobuf:"varint,2,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
 	// If set, it is hashed in place of `name` to choose the partition that remembers the ID. It is
 	// part of the ID: the same name with another routing key, or with none, is another ID. It must
 	// not be empty.
-	RoutingKey    []byte `protobuf:"bytes,3,opt,name=routing_key,json=routingKey,proto3,oneof" json:"routing_key,omitempty"`
+	RoutingKey []byte `protobuf:"bytes,3,opt,name=routing_key,json=routingKey,proto3,oneof" json:"routing_key,omitempty"`
+	// When the batch was first sent, in milliseconds since the Unix epoch. Note it once, before that
+	// send, and repeat it in every retry. The ID is remembered until `keep_ms` later. From then on it
+	// is never run, and gets `UNKNOWN_OUTCOME_TOO_OLD`.
+	FirstSentMs *uint64 `protobuf:"varint,4,opt,name=first_sent_ms,json=firstSentMs,proto3,oneof" json:"first_sent_ms,omitempty"`
+	// For a caller that cannot store that time. The ID is new again `keep_ms` after its batch ran, and
+	// a retry is then applied a second time. `keep_ms` must be at least 10 minutes, and the ID cannot
+	// be cancelled.
+	Undated       bool `protobuf:"varint,5,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +366,20 @@ func (x *ChosenId) GetRoutingKey() []byte {
 		return x.RoutingKey
 	}
 	return nil
+}
+
+func (x *ChosenId) GetFirstSentMs() uint64 {
+	if x != nil && x.FirstSentMs != nil {
+		return *x.FirstSentMs
+	}
+	return 0
+}
+
+func (x *ChosenId) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
 }
 
 // A key in a named table. Its partition is the murmur2 hash of `bytes`, without its top bit, modulo
@@ -1317,7 +1329,7 @@ var File_kore_v1_batch_proto protoreflect.FileDescriptor
 
 const file_kore_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x13kore/v1/batch.proto\x12\akore.v1\"\xb8\x03\n" +
+	"\x13kore/v1/batch.proto\x12\akore.v1\"\x83\x03\n" +
 	"\x05Batch\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.kore.v1.RequestIdR\x02id\x12\x17\n" +
 	"\x04home\x18\x02 \x01(\rH\x00R\x04home\x88\x01\x01\x122\n" +
@@ -1328,25 +1340,27 @@ const file_kore_v1_batch_proto_rawDesc = "" +
 	"\x06writes\x18\x05 \x03(\v2\x0e.kore.v1.WriteR\x06writes\x12'\n" +
 	"\x06events\x18\x06 \x03(\v2\x0f.kore.v1.AppendR\x06events\x12<\n" +
 	"\x0eoffset_commits\x18\a \x03(\v2\x15.kore.v1.OffsetCommitR\roffsetCommits\x12 \n" +
-	"\vtraceparent\x18\b \x01(\tR\vtraceparent\x12'\n" +
-	"\rfirst_sent_ms\x18\t \x01(\x04H\x01R\vfirstSentMs\x88\x01\x01\x12%\n" +
+	"\vtraceparent\x18\b \x01(\tR\vtraceparent\x12%\n" +
 	"\x0echecks_offsets\x18\n" +
 	" \x01(\bR\rchecksOffsetsB\a\n" +
-	"\x05_homeB\x10\n" +
-	"\x0e_first_sent_ms\"v\n" +
+	"\x05_homeJ\x04\b\t\x10\n" +
+	"\"v\n" +
 	"\tRequestId\x124\n" +
 	"\tgenerated\x18\x01 \x01(\v2\x14.kore.v1.GeneratedIdH\x00R\tgenerated\x12+\n" +
 	"\x06chosen\x18\x02 \x01(\v2\x11.kore.v1.ChosenIdH\x00R\x06chosenB\x06\n" +
 	"\x04kind\"3\n" +
 	"\vGeneratedId\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"m\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xc2\x01\n" +
 	"\bChosenId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\x04R\x06keepMs\x12$\n" +
 	"\vrouting_key\x18\x03 \x01(\fH\x00R\n" +
-	"routingKey\x88\x01\x01B\x0e\n" +
-	"\f_routing_key\"g\n" +
+	"routingKey\x88\x01\x01\x12'\n" +
+	"\rfirst_sent_ms\x18\x04 \x01(\x04H\x01R\vfirstSentMs\x88\x01\x01\x12\x18\n" +
+	"\aundated\x18\x05 \x01(\bR\aundatedB\x0e\n" +
+	"\f_routing_keyB\x10\n" +
+	"\x0e_first_sent_ms\"g\n" +
 	"\x03Key\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\fR\x05bytes\x12$\n" +

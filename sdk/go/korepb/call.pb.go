@@ -181,7 +181,7 @@ func (x *EndOffsetRequest) GetOptions() *CallOptions {
 
 type InspectRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A chosen ID's `keep_ms` is ignored.
+	// An undated ID's `keep_ms` is ignored.
 	Id            *RequestId   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Options       *CallOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -234,7 +234,7 @@ func (x *InspectRequest) GetOptions() *CallOptions {
 
 type CancelRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A chosen ID stays cancelled for its `keep_ms`.
+	// A chosen ID needs the `first_sent_ms` and `keep_ms` that its batch was sent with.
 	Id            *RequestId   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Options       *CallOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -769,10 +769,7 @@ type ClusterDescription struct {
 	Leaders []*Leadership `protobuf:"bytes,4,rep,name=leaders,proto3" json:"leaders,omitempty"`
 	// Cluster time. Unset until the node knows it. For a `GeneratedId`'s creation time, use this plus
 	// the time that has passed since, or your own wall clock if that is later.
-	TimeMs *uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
-	// For `CallOptions.date_ms`. It counts milliseconds, but is no time of day. Unset until the node
-	// knows cluster time.
-	DateMs        *uint64 `protobuf:"varint,6,opt,name=date_ms,json=dateMs,proto3,oneof" json:"date_ms,omitempty"`
+	TimeMs        *uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,13 +835,6 @@ func (x *ClusterDescription) GetLeaders() []*Leadership {
 func (x *ClusterDescription) GetTimeMs() uint64 {
 	if x != nil && x.TimeMs != nil {
 		return *x.TimeMs
-	}
-	return 0
-}
-
-func (x *ClusterDescription) GetDateMs() uint64 {
-	if x != nil && x.DateMs != nil {
-		return *x.DateMs
 	}
 	return 0
 }
@@ -3285,18 +3275,15 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"6\n" +
 	"\x0fDescribeRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xec\x01\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xc8\x01\n" +
 	"\x12ClusterDescription\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12%\n" +
 	"\x03map\x18\x03 \x01(\v2\x13.kore.v1.ClusterMapR\x03map\x12-\n" +
 	"\aleaders\x18\x04 \x03(\v2\x13.kore.v1.LeadershipR\aleaders\x12\x1c\n" +
-	"\atime_ms\x18\x05 \x01(\x04H\x00R\x06timeMs\x88\x01\x01\x12\x1c\n" +
-	"\adate_ms\x18\x06 \x01(\x04H\x01R\x06dateMs\x88\x01\x01B\n" +
+	"\atime_ms\x18\x05 \x01(\x04H\x00R\x06timeMs\x88\x01\x01B\n" +
 	"\n" +
-	"\b_time_msB\n" +
-	"\n" +
-	"\b_date_ms\"e\n" +
+	"\b_time_msJ\x04\b\x06\x10\a\"e\n" +
 	"\rLeaderUpdates\x12-\n" +
 	"\aleaders\x18\x01 \x03(\v2\x13.kore.v1.LeadershipR\aleaders\x12%\n" +
 	"\x0ehot_partitions\x18\x02 \x03(\rR\rhotPartitions\"\x96\x01\n" +

@@ -40,17 +40,7 @@ type CallOptions struct {
 	Coordinator *uint32 `protobuf:"varint,3,opt,name=coordinator,proto3,oneof" json:"coordinator,omitempty"`
 	// For a `direct` get on a pipeline. It allows the leader to respond with an `UnconfirmedRead`,
 	// which saves a round trip. Use it only while the node reports `CallResponse.has_spare_capacity`.
-	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// For a `direct` batch with a chosen ID: the last `ClusterDescription.date_ms`, plus the monotonic
-	// time since. Once any copy may have run, later ones go by its date: see proto/README.md. A
-	// copy that is older than the ID's `keep_ms` or 2 minutes, or whose date is wrong, gets the ID's
-	// outcome if there is one, and `UNKNOWN_OUTCOME_TOO_OLD` otherwise. It is never run. Without a
-	// date, a copy that is delayed until the ID has been forgotten is applied again.
-	DateMs *uint64 `protobuf:"varint,5,opt,name=date_ms,json=dateMs,proto3,oneof" json:"date_ms,omitempty"`
-	// For `Inspect` and `Cancel` of a chosen ID. A cancellation shows that nothing was written only if
-	// the batch was first sent less than its `keep_ms` before the response came. Set this if you check
-	// that yourself. Without it, a cancelled ID gets `UNKNOWN_OUTCOME_TOO_OLD`, and not `aborted`.
-	ChecksIdAge   bool `protobuf:"varint,6,opt,name=checks_id_age,json=checksIdAge,proto3" json:"checks_id_age,omitempty"`
+	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,36 +103,18 @@ func (x *CallOptions) GetUnconfirmed() bool {
 	return false
 }
 
-func (x *CallOptions) GetDateMs() uint64 {
-	if x != nil && x.DateMs != nil {
-		return *x.DateMs
-	}
-	return 0
-}
-
-func (x *CallOptions) GetChecksIdAge() bool {
-	if x != nil {
-		return x.ChecksIdAge
-	}
-	return false
-}
-
 var File_kore_v1_options_proto protoreflect.FileDescriptor
 
 const file_kore_v1_options_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/options.proto\x12\akore.v1\"\xeb\x01\n" +
+	"\x15kore/v1/options.proto\x12\akore.v1\"\xa9\x01\n" +
 	"\vCallOptions\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12%\n" +
 	"\vcoordinator\x18\x03 \x01(\rH\x00R\vcoordinator\x88\x01\x01\x12 \n" +
-	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12\x1c\n" +
-	"\adate_ms\x18\x05 \x01(\x04H\x01R\x06dateMs\x88\x01\x01\x12\"\n" +
-	"\rchecks_id_age\x18\x06 \x01(\bR\vchecksIdAgeB\x0e\n" +
-	"\f_coordinatorB\n" +
-	"\n" +
-	"\b_date_msBC\n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmedB\x0e\n" +
+	"\f_coordinatorJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aBC\n" +
 	"\x11dev.kore.proto.v1B\fOptionsProtoP\x01Z\x1eexample.com/kore/sdk/go/korepbb\x06proto3"
 
 var (

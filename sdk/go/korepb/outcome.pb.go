@@ -41,7 +41,7 @@ const (
 	UnknownOutcome_UNKNOWN_OUTCOME_TIMED_OUT UnknownOutcome = 1
 	// The leader changed, or a connection between nodes broke.
 	UnknownOutcome_UNKNOWN_OUTCOME_INTERRUPTED UnknownOutcome = 2
-	// The generated ID is too old for its outcome to be remembered, and it will not be run again. A
+	// The request ID is too old for its outcome to be remembered, and it will not be run again. A
 	// retry does not help: read what the batch would have written.
 	UnknownOutcome_UNKNOWN_OUTCOME_TOO_OLD UnknownOutcome = 3
 )
@@ -648,7 +648,7 @@ type AbortReason_OffsetMoved_ struct {
 }
 
 type AbortReason_Cancelled struct {
-	// The request ID was cancelled while no batch under it was remembered. See the `Cancel` RPC.
+	// The request ID was cancelled before any batch had run under it. See the `Cancel` RPC.
 	Cancelled *Unit `protobuf:"bytes,9,opt,name=cancelled,proto3,oneof"`
 }
 
@@ -1087,7 +1087,7 @@ type Invalid_IdReused struct {
 }
 
 type Invalid_IdFromFuture struct {
-	// The generated ID's creation time is far ahead of cluster time.
+	// A generated ID's creation time, or a chosen ID's first send, is far ahead of cluster time.
 	IdFromFuture *Unit `protobuf:"bytes,7,opt,name=id_from_future,json=idFromFuture,proto3,oneof"`
 }
 

@@ -1,5 +1,6 @@
 """Converts between the library's values and those of the driver's contract in `sdk/README.md`."""
 
+from datetime import UTC, datetime
 from typing import Any
 
 import kore
@@ -20,7 +21,9 @@ def id_from(it: Json | None) -> kore.RequestId | None:
         return None
     if it.get("generated"):
         return kore.GeneratedId.parse(it["generated"])
-    return kore.ChosenId(it["chosen"], it["keep_ms"] / 1000)
+    sent_ms = it.get("first_sent_ms")
+    first_sent = None if sent_ms is None else datetime.fromtimestamp(sent_ms / 1000, UTC)
+    return kore.ChosenId(it["chosen"], it["keep_ms"] / 1000, first_sent=first_sent, undated=first_sent is None)
 
 
 def batch_from(json: Json) -> kore.Batch:

@@ -6,8 +6,6 @@ import sys
 import threading
 from asyncio import CancelledError
 from contextlib import suppress
-from dataclasses import replace
-from datetime import UTC, datetime
 from functools import partial
 from typing import Any
 
@@ -18,17 +16,11 @@ from orders import Job
 import kore
 
 
-def first_sent(it: Json) -> datetime | None:
-    sent_ms = it.get("first_sent_ms")
-    return None if sent_ms is None else datetime.fromtimestamp(sent_ms / 1000, UTC)
-
-
 class Driver:
     def __init__(self, mode: Mode) -> None:
         self.mode = mode
         self.client: Any = None
         self.readers: dict[str, Any] = {}
-        self.kept: dict[kore.RequestId, kore.RequestId] = {}
         self.output = threading.Lock()
 
     async def serve(self, request: Json) -> None:
@@ -56,11 +48,6 @@ class Driver:
                 through = readers[it["reader"]] if it.get("reader") else client
                 batch, id = batch_from(it["batch"]), id_from(it["batch"].get("id"))
                 return receipt_json(await result(through.commit(batch, id=id)))
-            case "retry":
-                id = id_from(it["batch"]["id"])
-                assert isinstance(id, kore.ChosenId)
-                id = replace(id, first_sent=first_sent(it)) if first_sent(it) else self.kept.setdefault(id, id)
-                return receipt_json(await result(client.commit(batch_from(it["batch"]), id=id)))
             case "tail":
                 readers[it["reader"]] = await result(client.tail(it["stream"]))
             case "join":
@@ -118,7 +105,7 @@ class Driver:
             case "inspect":
                 return receipt_json(await result(client.inspect(id_from(it["id"]))))
             case "cancel":
-                return receipt_json(await result(client.cancel(id_from(it["id"]), first_sent=first_sent(it))))
+                return receipt_json(await result(client.cancel(id_from(it["id"]))))
             case "scan":
                 entries = await result(client.scan(it["table"], it["prefix"]))
                 return {"rows": [{"key": text(key.name), "value": text(row.value)} for key, row, _ in entries]}

@@ -1,80 +1,43 @@
 """A retry whose chosen ID has been forgotten."""
 
-import asyncio
 import pickle
-import time
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from conftest import TIMEOUT, eventually
+from conftest import eventually
 
-from kore import AsyncClient, Batch, ChosenId, Client, Config, Key, UnknownOutcomeError
-
-# A retry is late in an ID's last 10 seconds, whatever the clock shows.
-KEEP = 15
+from kore import Batch, ChosenId, Client, Key, Reason, UnknownOutcomeError
 
 
-def test_a_late_retry_runs_once_although_the_clock_was_set_back(
-    client: Client, name: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    retry_after_step(client, name, monkeypatch, is_stored=False)
+def test_a_late_retry_with_a_stored_time_runs_once_although_the_clock_was_set_back(client: Client, name: str) -> None:
+    # The clock that gave this time was 8 seconds fast.
+    stored = pickle.dumps(ChosenId(name, 2, first_sent=datetime.now(UTC) + timedelta(seconds=8)))
+    paid = Key(name, "paid")
+    client.commit(Batch().add(paid, 1), id=pickle.loads(stored))
 
-
-@pytest.mark.xfail(reason="known issue 2452", raises=AssertionError, strict=True)
-def test_a_late_retry_with_a_stored_time_runs_once_although_the_clock_was_set_back(
-    client: Client, name: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    retry_after_step(client, name, monkeypatch, is_stored=True)
-
-
-def test_an_id_that_was_pickled_without_a_first_send_commits(client: Client, name: str) -> None:
-    id = pickle.loads(b"\x80\x02ckore._values\nChosenId\n)\x81](X\x07\x00\x00\x00pickledK<Neb.")
-    assert id == ChosenId("pickled", 60)
-    client.commit(Batch().add(Key(name, "paid"), 1), id=id)
-
-
-def test_a_first_send_with_no_zone_is_not_taken_for_a_later_one(client: Client, name: str) -> None:
-    in_utc = datetime.now(UTC).replace(tzinfo=None) - timedelta(hours=5)
-    try:
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setenv("TZ", "EST5")
-            time.tzset()
-            with pytest.raises(UnknownOutcomeError):
-                client.commit(Batch().add(Key(name, "paid"), 1), id=ChosenId(name, 3600, first_sent=in_utc))
-            with pytest.raises(UnknownOutcomeError):
-                client.cancel(ChosenId(name, 3600), first_sent=in_utc)
-    finally:
-        time.tzset()
-    assert client.get(Key(name, "paid")) is None
-
-
-def retry_after_step(client: Client, name: str, monkeypatch: pytest.MonkeyPatch, *, is_stored: bool) -> None:
-    paid, id = Key(name, "paid"), ChosenId(name, KEEP)
-    payment = Batch().add(paid, 1)
-
-    async def abandon() -> float:
-        async with await AsyncClient.connect(Config.from_env(timeout=TIMEOUT)) as other:
-            began = time.time()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(0):
-                    await other.commit(payment, id=id)
-        return began
-
-    def is_forgotten() -> bool:
+    def is_too_old() -> bool:
         with suppress(UnknownOutcomeError):
-            client.inspect(id)
+            assert client.commit(Batch().add(paid, 1), id=pickle.loads(stored)).replayed
             return False
         return True
 
-    began = asyncio.run(abandon())
-    # This stands for the abandoned copy, which may not have left.
-    client.commit(payment, id=ChosenId(name, KEEP))
-    eventually(is_forgotten)
-    monkeypatch.setattr("kore._first_send.time", lambda: began)
-    if is_stored:
-        id = ChosenId(name, KEEP, first_sent=datetime.fromtimestamp(began, UTC))
-    with suppress(UnknownOutcomeError):
-        client.commit(payment, id=id)
+    eventually(is_too_old)
+    with pytest.raises(UnknownOutcomeError) as late:
+        client.cancel(pickle.loads(stored))
     row = client.get(paid)
-    assert row and int(row.value) == 1
+    assert late.value.reason is Reason.TOO_OLD and row and int(row.value) == 1
+
+
+def test_a_chosen_id_needs_its_first_send_or_to_be_called_undated() -> None:
+    with pytest.raises(ValueError, match=r"first_sent.*undated=True"):
+        ChosenId("pay", 3600)
+    with pytest.raises(ValueError, match=r"first_sent.*undated=True"):
+        ChosenId("pay", 3600, first_sent=datetime.now(UTC), undated=True)
+    with pytest.raises(ValueError, match="time zone"):
+        ChosenId("pay", 3600, first_sent=datetime.now(UTC).replace(tzinfo=None))
+
+
+def test_the_refusal_to_cancel_an_undated_id_names_the_remedy(client: Client, name: str) -> None:
+    with pytest.raises(UnknownOutcomeError, match="first send"):
+        client.cancel(ChosenId(name, 3600, undated=True))

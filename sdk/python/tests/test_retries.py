@@ -10,7 +10,6 @@ import pytest
 
 import kore
 from kore import Reason
-from kore._caller import later_date_ms
 from kore._codec import frame, refusal_of
 from kore.v1.batch_pb2 import Batch
 from kore.v1.call_pb2 import Call, CallResponse
@@ -24,12 +23,9 @@ BATCH = kore.Batch().put(kore.Key("t", "k"), "v")
 
 @asynccontextmanager
 async def scripted(
-    script: Iterable[CallResponse | None], behind_ms: int = 0, dates: list[int] | None = None
+    script: Iterable[CallResponse | None], behind_ms: int = 0
 ) -> AsyncIterator[tuple[kore.AsyncClient, list[Batch]]]:
-    """Yields a client, and the batches that the node has got. None closes the connection.
-
-    `dates` gets their dates. The node then tells the date too, once it has got a batch.
-    """
+    """Yields a client, and the batches that the node has got. None closes the connection."""
     responses = iter(script)
     batches: list[Batch] = []
 
@@ -39,11 +35,8 @@ async def scripted(
             while True:
                 call = Call.FromString(await reader.readexactly(int.from_bytes(await reader.readexactly(4))))
                 now_ms = int(time.time() * 1000) - behind_ms
-                times = {"time_ms": now_ms, "date_ms": now_ms if dates else None}
-                response: CallResponse | None = CallResponse(description={"map": map, **times, **view})
+                response: CallResponse | None = CallResponse(description={"map": map, "time_ms": now_ms, **view})
                 if call.HasField("batch"):
-                    if dates is not None:
-                        dates.append(call.options.date_ms)
                     batches.append(call.batch)
                     response = next(responses)
                 elif call.HasField("alter_cluster"):
@@ -121,28 +114,6 @@ def test_a_call_that_is_refused_for_lack_of_room_is_sent_again_at_once() -> None
     asyncio.run(run())
 
 
-def test_a_refused_date_does_not_use_the_budget() -> None:
-    async def run() -> None:
-        too_old = CallResponse(unknown="UNKNOWN_OUTCOME_TOO_OLD")
-        async with scripted([COMMITTED] + [too_old] * 100 + [COMMITTED] * 100) as (client, _):
-            # This connects first, because a call that has waited for a leader is exempt.
-            await client.commit(BATCH)
-            await asyncio.gather(*(client.commit(BATCH, id=kore.ChosenId(f"pay-{n}", 3600)) for n in range(100)))
-
-    asyncio.run(run())
-
-
-def test_a_call_takes_a_date_though_its_undated_copy_was_lost() -> None:
-    async def run() -> None:
-        too_old = CallResponse(unknown="UNKNOWN_OUTCOME_TOO_OLD")
-        dates: list[int] = []
-        async with scripted([None] + [too_old] * 8 + [COMMITTED], dates=dates) as (client, _):
-            await client.commit(BATCH, id=kore.ChosenId("pay", 3600))
-        assert dates[-1] == pytest.approx(time.time() * 1000, abs=120_000)
-
-    asyncio.run(run())
-
-
 def test_a_fast_clock_is_corrected() -> None:
     async def run() -> None:
         refusal, hour = CallResponse(not_attempted={"invalid": {"id_from_future": {}}}), 3_600_000
@@ -157,11 +128,6 @@ def test_a_fast_clock_is_corrected() -> None:
 def test_a_token_needs_tls() -> None:
     with pytest.raises(ValueError):
         kore.Config(token="secret")
-
-
-def test_a_later_copys_date_trails_the_present_until_it_could_outlive_the_id() -> None:
-    assert [later_date_ms(1000, now, 600) for now in (61_000, 200_000, 900_000)] == [1000, 139_999, 480_999]
-    assert later_date_ms(1001, 900_000, 60) == 1000
 
 
 def test_a_tail_calls_no_partition_unknown_by_a_map_that_may_be_stale() -> None:

@@ -20,7 +20,9 @@ export function keyFrom(it: Json): kore.Key {
 }
 
 export function idFrom(it: Json): kore.RequestId {
-  return it.generated ? kore.GeneratedId.parse(it.generated) : new kore.ChosenId(it.chosen, it.keep_ms);
+  if (it.generated) return kore.GeneratedId.parse(it.generated);
+  const sentMs = it.first_sent_ms;
+  return new kore.ChosenId(it.chosen, it.keep_ms, sentMs ? { firstSent: new Date(sentMs) } : { undated: true });
 }
 
 export function batchFrom({ conditions = [], reads = [], writes = [], events = [], traceparent }: Json): kore.Batch {

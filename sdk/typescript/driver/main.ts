@@ -2,17 +2,7 @@
 
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import {
-  Batch,
-  Client,
-  type Consumer,
-  DeadLetter,
-  type GroupConfig,
-  type Handler,
-  Key,
-  type RequestId,
-  type Tail,
-} from "kore-client";
+import { Batch, Client, type Consumer, DeadLetter, type GroupConfig, type Handler, Key, type Tail } from "kore-client";
 import { stringify } from "lossless-json";
 import {
   batchFrom,
@@ -28,12 +18,10 @@ import {
 import { Job } from "./orders.js";
 
 const readers = new Map<string, Tail | Consumer>();
-const kept = new Map<string, RequestId>();
 
 async function handle(client: Client, it: Json): Promise<Json> {
   const reader = readers.get(it.reader) as Tail | Consumer;
   const consumer = reader as Consumer;
-  const firstSent = it.first_sent_ms === undefined ? undefined : new Date(it.first_sent_ms);
   switch (it.op) {
     case "get":
       return { row: rowJson(await client.get(keyFrom(it.key))) };
@@ -45,11 +33,6 @@ async function handle(client: Client, it: Json): Promise<Json> {
       return receiptJson(
         await (consumer ?? client).commit(batchFrom(it.batch), { id: it.batch.id && idFrom(it.batch.id) }),
       );
-    case "retry": {
-      const id = (!firstSent && kept.get(it.batch.id.chosen)) || idFrom(it.batch.id);
-      kept.set(it.batch.id.chosen, id);
-      return receiptJson(await client.commit(batchFrom(it.batch), { id, firstSent }));
-    }
     case "tail":
       readers.set(it.reader, await client.tail(it.stream));
       return;
@@ -83,7 +66,7 @@ async function handle(client: Client, it: Json): Promise<Json> {
     case "inspect":
       return receiptJson(await client.inspect(idFrom(it.id)));
     case "cancel":
-      return receiptJson(await client.cancel(idFrom(it.id), { firstSent }));
+      return receiptJson(await client.cancel(idFrom(it.id)));
     case "scan": {
       const rows = [];
       for await (const { key, row } of client.scan(it.table, { prefix: it.prefix }))

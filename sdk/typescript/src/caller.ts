@@ -16,21 +16,16 @@ import {
   NotAttemptedError,
   UnknownOutcomeError,
   type UnknownReason,
-  unavailable,
 } from "./errors.js";
-import type { FirstSend } from "./first-send.js";
 import * as pb from "./messages.js";
 import type { Pipeline } from "./pipeline.js";
 import { RepeatPacer } from "./repeats.js";
 import type { Router } from "./router.js";
-import { ChosenId, type RequestId } from "./values.js";
+import type { RequestId } from "./values.js";
 import { backoff, monotonic, Notifier, RetryBudget } from "./waiting.js";
 
 /** How many retries after a leader change have no backoff. A batch can meet its home's and another partition's. */
 const IMMEDIATE_RETRIES = 2;
-/** How late a copy may arrive. It is TCP's maximum segment lifetime. */
-export const COPY_DELAY = 120_000;
-const DATE_REFUSED = "the copy's date was refused";
 
 type Route = (map: ClusterMap) => number;
 /** Why a copy's outcome is unknown, or why it was not attempted. */
@@ -38,24 +33,10 @@ type Failure = UnknownReason | NotAttemptedError;
 
 export interface CallOptions {
   id?: RequestId;
-  /** When an earlier call may first have run this batch under its chosen ID. */
-  firstSend?: FirstSend;
   /** How long the node may delay the response on purpose. */
   holdMs?: number;
   timeoutMs?: number;
   signal?: AbortSignal;
-}
-
-/**
- * The date for a later copy of a call, whose first copy that may have run had the date `first`.
- *
- * It trails `now`, so that the copy is not too old. But it stops where the copy could outlive the ID. It is odd if it
- * has moved on from `first`, and even otherwise.
- */
-export function laterDateMs(first: number, now: number, keepMs: number): number {
-  const even = first - (first % 2);
-  const date = Math.min(now - COPY_DELAY / 2, even + Math.max(Math.floor(keepMs) - COPY_DELAY, 0));
-  return date > even ? date - 1 + (date % 2) : even;
 }
 
 export class Caller {
@@ -96,10 +77,8 @@ class Call {
   readonly #began = monotonic();
   /** A later retry would probably be cut short, and turn "not attempted" into "unknown". */
   readonly #retryCutoff: number;
-  #deadline: number;
+  readonly #deadline: number;
   #body: Uint8Array;
-  /** The date of the first copy that may have run, or else of the last. */
-  #dateMs = 0;
   #copies = 0;
   /** This exempts the call from the retry budget, because such a backlog is finite. */
   #hasLostLeader = false;
@@ -212,7 +191,6 @@ class Call {
         {
           group,
           body: this.#body,
-          dateMs: this.#nextDate(),
           due: now + holdMs,
           ends: now + timeoutMs,
           deadline: this.#deadline,
@@ -222,17 +200,6 @@ class Call {
       );
       signal?.addEventListener("abort", abort);
     });
-  }
-
-  #nextDate(): number | undefined {
-    const { id, firstSend } = this.options;
-    if (!(id instanceof ChosenId)) return undefined;
-    // No copy of a retry may outlive the ID, however long it waits.
-    const overdue = Math.max((firstSend?.ageMsMax() ?? 0) - Math.max(Math.floor(id.keepMs) - COPY_DELAY, 0), 0);
-    const now = Math.max(this.#router.clock.dateMs() - overdue, 0);
-    // A copy that had no date cannot have run.
-    if (!this.#unknown || !this.#dateMs) this.#dateMs = now;
-    return laterDateMs(this.#dateMs, now, id.keepMs);
   }
 
   /** A final response has none. */
@@ -251,24 +218,16 @@ class Call {
       return groupError.unknownOutcome || reason === "other" ? "interrupted" : new NotAttemptedError(reason);
     }
     if (isFinal(response)) return undefined;
-    const reason = unknownReason(response.unknown);
-    // A request that has a date of its own only asks for a replay.
-    const isDated = this.options.id instanceof ChosenId && this.request.options?.dateMs === undefined;
-    if (reason !== "too_old" || !isDated) return reason;
-    // Only this copy was refused, for its date. The next may have a better one.
-    this.#router.request(sender);
-    return unavailable(DATE_REFUSED);
+    return unknownReason(response.unknown);
   }
 
   /** Waits until the next copy may be sent, or throws the error that ends the call. */
   async #prepareRetry(failure: Failure): Promise<void> {
-    const { id, signal } = this.options;
+    const { signal } = this.options;
     const isLeaderChange = failure === "interrupted" || hasReason(failure, "not_leader");
     let [pause, isFree] = [0, false];
     if (typeof failure === "string") {
       this.#unknown = failure;
-      // That copy may have started the ID's lifetime, and no other may outlive it.
-      if (id instanceof ChosenId) this.#deadline = Math.min(this.#deadline, this.#began + id.keepMs - COPY_DELAY);
       if (failure === "too_old") {
         this.#router.requestRefresh(CONTROL);
         throw this.#giveUp();
@@ -279,12 +238,11 @@ class Call {
     } else if (!isLeaderChange) {
       this.#lastRefusal = failure;
       pause = failure.retryAfterMs;
-      isFree = failure.detail === DATE_REFUSED;
     }
     this.#hasLostLeader ||= isLeaderChange;
     if (!isLeaderChange || this.#copies > IMMEDIATE_RETRIES) pause += backoff(this.#copies - 1);
     if (monotonic() + pause >= this.#retryCutoff) throw this.#giveUp();
-    // A leader change, a stale map and a refused date are no signs of overload.
+    // A leader change and a stale map are no signs of overload.
     if (!(this.#hasLostLeader || isFree || this.caller.budget.spend())) throw this.#giveUp();
     if (pause) await new Notifier().wait(pause, signal);
   }

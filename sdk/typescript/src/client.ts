@@ -10,7 +10,6 @@ import {
 } from "./config.js";
 import { Consumer } from "./consumer.js";
 import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
-import { FirstSend } from "./first-send.js";
 import * as pb from "./messages.js";
 import { Monitor } from "./monitor.js";
 import { type Handler, Processor } from "./processor.js";
@@ -119,12 +118,10 @@ export class Client {
   /**
    * Like `inspect`, but final: an ID with no outcome is aborted as `cancelled`, and can never commit.
    *
-   * A chosen ID does not show its age, so give `firstSent`, and the `keepMs` that the batch was sent with. If that
-   * time has passed, or with no `firstSent`, the batch may have committed and been forgotten. The ID is still
-   * cancelled, but the outcome is unknown, as `too_old`.
+   * A chosen ID needs the `firstSent` and `keepMs` that its batch was sent with.
    */
-  cancel(id: RequestId, { firstSent }: { firstSent?: Date } = {}): Promise<Receipt> {
-    return this.#requests.lookUp("cancel", id, firstSent && new FirstSend(firstSent));
+  cancel(id: RequestId): Promise<Receipt> {
+    return this.#requests.lookUp("cancel", id);
   }
 
   /** Reads one key, linearizably. To read several at one instant, commit a batch of reads. */

@@ -7,9 +7,8 @@ export class IdClock {
   /** Set once the cluster has refused an ID as from the future. */
   isFast = false;
   #wallLead = 0;
-  // How far cluster time and the date are ahead of the monotonic clock.
+  // How far cluster time is ahead of the monotonic clock.
   #clusterLead = -Infinity;
-  #dateLead = -Infinity;
 
   observe(clusterMs: number, askedAt: number): void {
     const now = monotonic();
@@ -23,14 +22,5 @@ export class IdClock {
   /** The wall clock counts too, because the monotonic clock stops while a machine is suspended. */
   nowMs(): number {
     return Math.floor(Math.max(Date.now() - (this.isFast ? this.#wallLead : 0), monotonic() + this.#clusterLead));
-  }
-
-  observeDate(dateMs: number): void {
-    this.#dateLead = dateMs - monotonic();
-  }
-
-  /** The date for a copy of a batch with a chosen ID. Until a node has told it, it is always too old. */
-  dateMs(): number {
-    return Math.max(Math.floor(monotonic() + this.#dateLead), 0);
   }
 }

@@ -47,8 +47,8 @@ export function encodeCall(call: Partial<pb.Call>): Uint8Array {
 }
 
 /** The start of a call's frame. The body that follows has only the request, and Protobuf merges the two. */
-export function callHead(correlationId: number, timeoutMs: number, bodyBytes: number, dateMs?: number): Buffer {
-  const options = { timeoutMs, direct: true, unconfirmed: false, checksIdAge: false, dateMs: ifGiven(dateMs, BigInt) };
+export function callHead(correlationId: number, timeoutMs: number, bodyBytes: number): Buffer {
+  const options = { timeoutMs, direct: true, unconfirmed: false };
   return frame(encodeCall({ correlationId: BigInt(correlationId), options }), bodyBytes);
 }
 
@@ -60,7 +60,13 @@ export function idMessage(id: RequestId): pb.RequestId {
   if (id instanceof GeneratedId) return { generated: id };
   if (!(id instanceof ChosenId)) throw new TypeError("a request ID is a GeneratedId or a ChosenId");
   return {
-    chosen: { name: toBytes(id.name), keepMs: toMillis(id.keepMs), routingKey: ifGiven(id.routingKey, toBytes) },
+    chosen: {
+      name: toBytes(id.name),
+      keepMs: toMillis(id.keepMs),
+      routingKey: ifGiven(id.routingKey, toBytes),
+      firstSentMs: ifGiven(id.firstSentMs, BigInt),
+      undated: id.firstSentMs === undefined,
+    },
   };
 }
 

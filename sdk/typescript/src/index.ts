@@ -21,6 +21,7 @@ export type { PollOptions, Tail } from "./tail.js";
 export {
   type Change,
   ChosenId,
+  type ChosenIdOptions,
   type Data,
   type Entry,
   type EventOffset,

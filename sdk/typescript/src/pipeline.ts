@@ -18,7 +18,6 @@ const UNSENT_BYTES_MAX = 64 << 20;
 export interface Attempt {
   group: number;
   body: Uint8Array;
-  dateMs: number | undefined;
   /** From when a response is expected. Only a long poll's is later than its sending. */
   due: number;
   /** When the node must give it up, which is before the client does. */
@@ -83,12 +82,12 @@ export class Pipeline {
     const { socket } = this.connection;
     const now = monotonic();
     socket.cork();
-    for (const [id, { body, ends, dateMs }] of this.#unsent) {
+    for (const [id, { body, ends }] of this.#unsent) {
       if (socket.writableNeedDrain) break;
       this.#unsent.delete(id);
       this.#unsentBytes -= body.length;
       if (ends <= now) continue;
-      socket.write(callHead(id, Math.max(Math.floor(ends - now), 1), body.length, dateMs));
+      socket.write(callHead(id, Math.max(Math.floor(ends - now), 1), body.length));
       socket.write(body);
     }
     socket.uncork();

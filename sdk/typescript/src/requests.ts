@@ -1,42 +1,22 @@
 import type { Batch } from "./batch.js";
-import { Caller, type CallOptions, COPY_DELAY } from "./caller.js";
+import { Caller, type CallOptions } from "./caller.js";
 import { idMessage, receiptOf } from "./codec.js";
-import {
-  AbortedError,
-  expected,
-  hasReason,
-  isOutage,
-  KoreError,
-  NotAttemptedError,
-  UnknownOutcomeError,
-} from "./errors.js";
-import { FirstSend } from "./first-send.js";
+import { expected, hasReason, isOutage, KoreError, NotAttemptedError, UnknownOutcomeError } from "./errors.js";
 import * as pb from "./messages.js";
 import { ChosenId, GeneratedId, ifGiven, type Receipt, type RequestId, toPartition } from "./values.js";
 import { monotonic, SILENCE_TIMEOUT } from "./waiting.js";
 
 /** The most parts and headers that a node decodes. More would close the connection. */
 const ELEMENTS_MAX = 270_336;
-
-/** When the first call began whose outcome is still unknown. */
-const unsettled = new WeakMap<ChosenId, FirstSend>();
-
-/** Returns `send`, unless the ID has an older one that is unsettled. */
-function oldestSend(id: ChosenId, send: FirstSend): FirstSend {
-  const other = unsettled.get(id);
-  return other && other.ageMs() >= send.ageMs() ? other : send;
-}
+/** Half of an undated ID's shortest time to keep, so that no copy of a call finds the ID forgotten. */
+const UNDATED_TIMEOUT_MS_MAX = 300_000;
 
 export interface CommitOptions {
   /** Without one, each call generates its own. */
   id?: RequestId;
-  /** When a batch with a chosen ID was first sent, so that a retry after its `keepMs` is not applied again. */
-  firstSent?: Date;
   /** Ends the wait. If the batch may have been sent, the error is then an `UnknownOutcomeError`, with its ID. */
   signal?: AbortSignal;
 }
-
-type ChosenOptions = CallOptions & { id: ChosenId; timeoutMs: number };
 
 /** The requests that the client, its tails and its consumers share. */
 export class Requests extends Caller {
@@ -52,7 +32,7 @@ export class Requests extends Caller {
 
   async commit(
     given: Batch,
-    { id, firstSent, signal }: CommitOptions = {},
+    { id, signal }: CommitOptions = {},
     offsets?: pb.OffsetCommit,
     timeoutMs = this.router.config.timeoutMs,
   ): Promise<Receipt> {
@@ -63,7 +43,8 @@ export class Requests extends Caller {
     if (offsets) elements += batch.offsetCommits.push(offsets) + offsets.partitions.length;
     if (elements > ELEMENTS_MAX)
       throw new NotAttemptedError("too_large", `the batch has ${elements} parts and headers`);
-    if (id instanceof ChosenId) return this.#commitChosen(batch, { id, signal, timeoutMs }, firstSent);
+    if (id instanceof ChosenId && id.firstSentMs === undefined)
+      return this.#commit(batch, { id, signal, timeoutMs: Math.min(timeoutMs, UNDATED_TIMEOUT_MS_MAX) });
     if (id || !(batch.writes.length || batch.events.length || offsets))
       return this.#commit(batch, { id, signal, timeoutMs });
     const deadline = monotonic() + timeoutMs;
@@ -78,66 +59,18 @@ export class Requests extends Caller {
     return this.#commit(batch, { id: this.generateId(batch), signal, timeoutMs: deadline - monotonic() });
   }
 
-  async #commit(batch: pb.Batch, options: CallOptions, call: Partial<pb.Call> = { batch }): Promise<Receipt> {
+  async #commit(batch: pb.Batch, options: CallOptions): Promise<Receipt> {
     batch.id = ifGiven(options.id, idMessage);
-    return receiptOf(await this.call(call, (map) => map.route(batch, options.id), options), options.id, batch);
-  }
-
-  async #commitChosen(batch: pb.Batch, options: ChosenOptions, firstSent?: Date): Promise<Receipt> {
-    const { id, timeoutMs } = options;
-    const began = new FirstSend(firstSent ?? undefined);
-    const earlier = firstSent ? oldestSend(id, began) : unsettled.get(id);
-    const safeMs = id.keepMs - Math.min(timeoutMs + COPY_DELAY, id.keepMs / 2);
-    try {
-      const receipt = await (earlier !== undefined && (earlier.ageMs() >= safeMs || earlier.mayBePast(id.keepMs))
-        ? this.#answerLateRetry(batch, options, earlier)
-        : this.#commit(batch, { ...options, firstSend: earlier }));
-      unsettled.delete(id);
-      return receipt;
-    } catch (error) {
-      const isStoredAbort = error instanceof AbortedError && (error.replayed || error.reason === "cancelled");
-      // The ID may have been forgotten, and aborted anew, while this retry was on its way.
-      if (isStoredAbort && earlier?.mayBePast(id.keepMs)) {
-        unsettled.set(id, oldestSend(id, earlier));
-        throw new UnknownOutcomeError("too_old", "", id);
-      }
-      if (error instanceof AbortedError) unsettled.delete(id);
-      if (error instanceof UnknownOutcomeError) unsettled.set(id, oldestSend(id, earlier ?? began));
-      throw error;
-    }
-  }
-
-  /** Cancels the ID in place of running the batch. It gives the first outcome if that is still known. */
-  async #answerLateRetry(batch: pb.Batch, options: ChosenOptions, firstSent: FirstSend): Promise<Receipt> {
-    const deadline = monotonic() + options.timeoutMs;
-    await this.lookUp("cancel", options.id, firstSent, options.signal).catch((error) => {
-      if (!(error instanceof AbortedError) || error.reason === "cancelled") throw error;
-    });
-    // The outcome may be another batch's. A copy with this date checks that, and cannot run.
-    const replay = { batch, options: pb.CallOptions.create({ dateMs: 0n }) };
-    return this.#commit(batch, { ...options, timeoutMs: deadline - monotonic() }, replay).catch((error) => {
-      throw hasReason(error, "cancelled") ? new UnknownOutcomeError("too_old", "", options.id) : error;
-    });
+    return receiptOf(await this.call({ batch }, (map) => map.route(batch, options.id), options), options.id, batch);
   }
 
   /** Never fails as not attempted, which a caller could take for the fate of the batch. */
-  async lookUp(
-    kind: "inspect" | "cancel",
-    id: RequestId,
-    firstSent?: FirstSend,
-    signal?: AbortSignal,
-  ): Promise<Receipt> {
-    // Protobuf merges these options with those of each copy.
-    const call = { [kind]: idMessage(id), options: pb.CallOptions.create({ checksIdAge: true }) };
-    const response = await this.call(call, (map) => map.groupOfId(id), { signal }).catch((error) => {
+  async lookUp(kind: "inspect" | "cancel", id: RequestId): Promise<Receipt> {
+    const response = await this.call({ [kind]: idMessage(id) }, (map) => map.groupOfId(id)).catch((error) => {
       if (!(error instanceof KoreError)) throw error;
       const reason = error instanceof NotAttemptedError && error.retryable ? "timed_out" : error.reason;
-      throw new UnknownOutcomeError(reason, `the lookup failed as ${error.reason}`, id);
+      throw new UnknownOutcomeError(reason, `the lookup failed: ${error.message}`, id);
     });
-    if (response.aborted && id instanceof ChosenId) {
-      const isRemembered = firstSent ? !firstSent.mayBePast(id.keepMs) : !response.aborted.cancelled;
-      if (!isRemembered) throw new UnknownOutcomeError("too_old", "", id);
-    }
     return receiptOf(response, id);
   }
 

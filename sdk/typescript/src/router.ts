@@ -216,13 +216,12 @@ export class Router {
   }
 
   #applyDescription(description: pb.ClusterDescription, askedAt: number): void {
-    const { cluster, map, dateMs, timeMs, node: sender } = description;
+    const { cluster, map, timeMs, node: sender } = description;
     if (cluster !== this.map.cluster) return;
     if (map && map.version > this.map.version) {
       this.map = new ClusterMap(map);
       this.#followMap();
     }
-    if (dateMs !== undefined) this.clock.observeDate(Number(dateMs));
     if (timeMs !== undefined) this.clock.observe(Number(timeMs), askedAt);
     for (const { partition: group = CONTROL, leader = 0, term } of description.leaders) {
       const known = this.#terms.get(group) ?? 0n;

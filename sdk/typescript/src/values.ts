@@ -116,16 +116,45 @@ export class GeneratedId {
   }
 }
 
-/**
- * An ID like an idempotency key, which the cluster forgets after `keepMs`. A later retry is not applied again if it has
- * this very object, after an unknown outcome, or has the commit's option `firstSent`.
- */
+export type ChosenIdOptions = { routingKey?: Data } & (
+  | {
+      /**
+       * When the batch was first sent. Note it once, before that send, and store it with the name if the program may
+       * restart. A retry that gives the same time is never applied again: `keepMs` after that, it is `too_old`.
+       */
+      firstSent: Date;
+      undated?: false;
+    }
+  | {
+      /**
+       * The ID is new again `keepMs` after its batch ran, and a retry is then applied a second time. It cannot be
+       * cancelled, and `keepMs` must be at least 10 minutes.
+       */
+      undated: true;
+      firstSent?: undefined;
+    }
+);
+
+/** An ID like an idempotency key. It needs either `firstSent` or `undated`. */
 export class ChosenId {
+  readonly routingKey: Data | undefined;
+  /** In milliseconds since the Unix epoch, unless the ID is undated. */
+  readonly firstSentMs: number | undefined;
+
   constructor(
     readonly name: Data,
     readonly keepMs: number,
-    readonly routingKey?: Data,
-  ) {}
+    options: ChosenIdOptions,
+  ) {
+    const { firstSent, undated = false, routingKey } = options ?? {};
+    if (undated ? firstSent !== undefined : !(firstSent instanceof Date && firstSent.getTime() >= 0))
+      throw new TypeError(
+        "a chosen ID needs { firstSent }, the Date of its batch's first send, which every retry repeats. " +
+          "Or give { undated: true } in its place: a retry after keepMs is then applied again",
+      );
+    this.routingKey = routingKey;
+    this.firstSentMs = firstSent?.getTime();
+  }
 
   toString(): string {
     return toBytes(this.name).toString();

@@ -6,7 +6,6 @@ import { type AddressInfo, createServer } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Batch, ChosenId, Client, GeneratedId, Key, UnknownOutcomeError } from "kore-client";
-import { laterDateMs } from "../src/caller.js";
 import { frame } from "../src/codec.js";
 import { PIPELINE_OPENING } from "../src/connection.js";
 import { FrameReader } from "../src/frames.js";
@@ -106,27 +105,19 @@ test("a reused buffer, or a part that is added later, reaches no copy of a batch
   );
 });
 
-test("the budget ends retries, and a refused date does not use it", async (t) => {
+test("the budget ends retries", async (t) => {
   const hundred = [...Array(100).keys()];
-  const [client, batches] = await scripted(t, [
-    COMMITTED,
-    ...hundred.map(() => TOO_OLD),
-    ...hundred.map(() => COMMITTED),
-    BUSY,
-  ]);
+  const [client, batches] = await scripted(t, [COMMITTED, BUSY]);
   // This connects first, because a call that has waited for a leader is exempt.
   await client.commit(BATCH);
-  await Promise.all(hundred.map((n) => client.commit(BATCH, { id: new ChosenId(`pay-${n}`, 3_600_000) })));
   await Promise.all(hundred.map(() => assert.rejects(client.commit(BATCH), { reason: "busy", retryable: true })));
-  assert.equal(batches.length, 201 + 150);
+  assert.equal(batches.length, 1 + 150);
 });
 
-test("a later copy's date trails the present, until it could outlive the ID", () => {
-  assert.deepEqual(
-    [61_000, 200_000, 900_000].map((now) => laterDateMs(1000, now, 600_000)),
-    [1000, 139_999, 480_999],
-  );
-  assert.equal(laterDateMs(1001, 900_000, 60_000), 1000);
+test("a chosen ID needs its first send, or to be called undated", () => {
+  const wrong = [undefined, "route", {}, { firstSent: new Date(Number.NaN) }, { firstSent: new Date(), undated: true }];
+  for (const options of wrong)
+    assert.throws(() => new ChosenId("pay", 3_600_000, options as never), /firstSent.*undated: true/);
 });
 
 test("a token is never sent without TLS", async () => {

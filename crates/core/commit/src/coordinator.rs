@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{
-    CopyDate, Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term, Timestamp,
+    Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term, Timestamp,
     UnknownOutcome,
 };
 use kore_partition::{
-    Attempt, CommitTime, DecideResult, IdLifetime, Priority, RequestIdPart, SessionId, TxnRecord,
-    Unordered, Vote, rare,
+    Attempt, CommitTime, DecideResult, Priority, RequestIdPart, SessionId, TxnRecord, Unordered,
+    Vote, rare,
 };
 use smallvec::SmallVec;
 
@@ -82,12 +82,11 @@ pub(crate) struct Submission<C> {
 }
 
 /// A request ID's digest and its batch's fingerprint. All copies of a batch have the same. But
-/// only those of one date may share an attempt, because the date decides whether it runs.
-type BatchIdentity = ([u8; 16], [u8; 8], Option<CopyDate>);
+/// only those with the same end may share an attempt, because the end decides whether it runs.
+type BatchIdentity = ([u8; 16], [u8; 8], Option<Timestamp>);
 
 fn identity(id: &RequestIdPart) -> BatchIdentity {
-    let date = if let IdLifetime::Dated { date, .. } = id.lifetime { Some(date) } else { None };
-    (id.digest, id.fingerprint, date)
+    (id.digest, id.fingerprint, id.lifetime.end())
 }
 
 impl<C> Coordinator<C> {

@@ -365,8 +365,12 @@ impl<C> InflightBatch<C> {
         }
         self.is_in_doubt = true;
         match self.plan.id.map(|id| id.lifetime) {
-            Some(IdLifetime::Generated { .. } | IdLifetime::Lookup { .. }) => NextStep::Retry,
-            // A chosen ID may have expired meanwhile, so a retry could apply the batch twice.
+            Some(
+                IdLifetime::Generated { .. }
+                | IdLifetime::Lookup { .. }
+                | IdLifetime::FirstSent { .. },
+            ) => NextStep::Retry,
+            // An undated ID may have expired meanwhile, so a retry could apply the batch twice.
             Some(IdLifetime::Chosen { .. } | IdLifetime::Dated { .. }) | None => {
                 NextStep::Answer(INTERRUPTED)
             }

@@ -11,9 +11,9 @@ use kore_model::forgetting::FORGETTING;
 use kore_model::start_offsets::START_OFFSETS;
 use kore_model::transaction::TransactionTable;
 use kore_model::{
-    Batch, Catalog, Collection, Condition, CopyDate, Expect, GroupTable, Invalid, Key, Layout,
-    Mutation, Name, NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RaftGroupId, RequestId,
-    StreamId, StreamInfo, limits,
+    Batch, Catalog, Collection, Condition, Expect, GroupTable, Invalid, Key, Layout, Mutation,
+    Name, NotAttempted, PRODUCERS, PartitionCommit, PartitionId, RaftGroupId, RequestId, StreamId,
+    StreamInfo, limits,
 };
 use kore_partition::{
     AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, RowKey,
@@ -93,17 +93,16 @@ struct OffsetCommitParts {
 impl BatchPlan {
     /// Validates the batch against the limits and the catalog, and splits it.
     pub fn new(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
-        Self::with_options(catalog, batch, AddLocking::Shared, None)
+        Self::with_options(catalog, batch, AddLocking::Shared)
     }
 
     /// Like [`Self::new`], and says how escrow adds lock. To share their locks they need
     /// [`ChangeRef::ExactEscrow`], which an older cluster version does not allow. Nor does it allow
-    /// [`AddLocking::Held`], or a date for a chosen ID.
+    /// [`AddLocking::Held`].
     pub fn with_options(
         catalog: &Catalog,
         batch: &Batch,
         escrow: AddLocking,
-        date: Option<CopyDate>,
     ) -> Result<Self, Invalid> {
         let size = limits::check_batch(batch)?;
         // The fingerprint and the limit on reads are of the batch as it was sent, without its trace.
@@ -125,10 +124,7 @@ impl BatchPlan {
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
         let id_at = id_at.map(|partition| layout.group_of(partition));
         let mut sub_batches = Vec::with_capacity(stored_size + (batch.parts() + 1) * FRAMING_BYTES);
-        let id = batch
-            .id
-            .as_ref()
-            .map(|id| request_id_part(catalog, id, batch, &mut sub_batches).dated(date));
+        let id = batch.id.as_ref().map(|id| request_id_part(catalog, id, batch, &mut sub_batches));
         let keeps_reads = id.is_some() && !batch.reads.is_empty();
         let read_limit = limits::READ_BYTES.min(size + limits::STORED_OUTCOME_BYTES) as u32;
         let header = SubBatchHeader { id, read_limit: keeps_reads.then_some(read_limit) };

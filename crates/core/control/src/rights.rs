@@ -131,10 +131,6 @@ impl<'a> Permission<'a> {
             events,
             offset_commits: progress,
             traceparent: _,
-            first_sent: _,
-            only_replays: _,
-            date_max: _,
-            clock_origin: _,
             checks_offsets: _,
             bundle,
         } = batch;
@@ -293,7 +289,7 @@ mod tests {
         };
         let batch = Batch::new().read(kore_model::Key::new("t", "k"));
         assert!(is_read(batch.clone()));
-        assert!(!is_read(batch.with_id(RequestId::chosen("id".into(), limits::LIFETIME))));
+        assert!(!is_read(batch.with_id(RequestId::undated("id".into(), limits::LIFETIME))));
     }
 
     #[test]

@@ -29,25 +29,6 @@ pub struct Batch {
     pub offset_commits: Vec<OffsetCommit>,
     /// See [`Self::with_traceparent`].
     pub traceparent: Option<Box<str>>,
-    /// When a batch with a chosen ID was first sent, by this machine's clock. The Rust client's `commit` sets
-    /// it in the batch of an unknown outcome. Once the ID may be forgotten, it cancels the ID and does not
-    /// run the batch. A node does the same for a caller that has no library.
-    #[serde(skip)]
-    pub first_sent: Option<crate::Timestamp>,
-    /// The wall clock less this process's monotonic one, when the first call with an unknown outcome began.
-    /// It shows how far the wall clock has been set back since.
-    #[doc(hidden)]
-    #[serde(skip)]
-    pub clock_origin: Option<crate::Timestamp>,
-    /// Every copy gets [`crate::CopyDate::UNKNOWN`], so none runs. The response is the chosen ID's outcome,
-    /// "reused" if that is another batch's, or "too old" if it has none.
-    #[doc(hidden)]
-    #[serde(skip)]
-    pub only_replays: bool,
-    /// No copy gets a later date than this. See [`Self::last_safe_date`].
-    #[doc(hidden)]
-    #[serde(skip)]
-    pub date_max: Option<crate::CopyDate>,
     /// A program has built some of `offset_commits` itself, so the node checks them against their partitions' ends.
     #[doc(hidden)]
     #[serde(skip)]
@@ -203,32 +184,19 @@ impl Batch {
     }
 
     pub fn with_id(mut self, id: RequestId) -> Self {
-        if self.id.as_ref().is_some_and(|earlier| earlier.digest() != id.digest()) {
-            (self.first_sent, self.clock_origin) = (None, None);
-        }
         self.id = Some(id);
         self
     }
 
-    /// Whether a call with this timeout could run the batch a second time, because its ID may be forgotten first.
-    pub fn is_late_retry(&self, now: crate::Timestamp, timeout: Duration) -> bool {
-        let dated = self.id.as_ref().zip(self.first_sent);
-        dated.is_some_and(|(id, sent)| {
-            let age = RequestId::age_by_another_clock(sent, now);
-            id.is_too_old_to_send_by_another_clock(age, timeout)
-        })
+    /// Its ID's time to keep, if that ID is [undated](RequestId::undated).
+    pub fn undated_keep(&self) -> Option<Duration> {
+        let Some(RequestId::Chosen { first_sent: None, keep, .. }) = self.id else { return None };
+        Some(keep)
     }
 
-    /// For a retry, the last date with which a copy cannot outlive the ID, however long it waits. `date`
-    /// and `now` are the present, by the cluster's clock and by that of the first send.
-    pub fn last_safe_date(
-        &self,
-        date: crate::CopyDate,
-        now: crate::Timestamp,
-    ) -> Option<crate::CopyDate> {
-        let Some(RequestId::Chosen { keep, .. }) = self.id else { return None };
-        let latest = date + keep.saturating_sub(crate::limits::COPY_DELAY);
-        Some(crate::CopyDate(latest.0.saturating_sub(now.0.saturating_sub(self.first_sent?.0))))
+    /// Whether it is the batch that a node runs for a Kafka producer.
+    pub fn is_of_producer(&self) -> bool {
+        matches!(&self.writes[..], [row] if row.key.table == crate::PRODUCERS)
     }
 
     pub fn expect(mut self, key: Key, expect: Expect) -> Self {

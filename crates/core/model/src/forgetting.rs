@@ -25,7 +25,7 @@ pub struct ForgetOrder {
 pub enum Forget {
     /// The values in its outcome. A retry still learns that outcome, and is not applied.
     Values,
-    /// All of it. A retry is applied again.
+    /// All of it. A retry is then too old, or is applied again if its ID is undated.
     Ids,
 }
 

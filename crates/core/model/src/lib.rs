@@ -15,7 +15,6 @@ mod event_sizes;
 mod events_change;
 pub mod forgetting;
 pub mod group;
-mod id_age;
 mod ids;
 mod key_placement;
 mod layout;
@@ -56,7 +55,6 @@ pub use early_dates::EarlyDates;
 pub use event_ages::EventAges;
 pub use event_sizes::{EventSizes, FirstCompression, LoggedSizes, SizeBasis, SizeSum, SizedRange};
 pub use events_change::EventsChange;
-pub use id_age::{CallersTime, IdAge};
 pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,
     TableId, Term, Version,

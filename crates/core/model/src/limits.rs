@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use crate::{
-    Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, RequestId, Scan,
-    ScanView,
+    Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, Request,
+    RequestId, Scan, ScanView,
 };
 
 /// The longest name of a table, stream or group. It is Kafka's limit for a topic.
@@ -65,12 +65,16 @@ pub const TTL: Duration = Duration::from_secs(36_525 * 24 * 3600);
 pub const PARTITIONS: u32 = 1 << 16;
 /// The longest timeout. Longer ones are reduced to this, so that no request is held for ever.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-/// How late a copy of a request may arrive. It is TCP's maximum segment lifetime, and a dated
-/// copy that is later is not run. A client that may have two copies under way ends its call this long
-/// before a chosen ID could be forgotten.
+/// How late a copy of a request may arrive. It is TCP's maximum segment lifetime.
 pub const COPY_DELAY: Duration = Duration::from_secs(120);
-/// How far a [`crate::CopyDate`] may be ahead of cluster time, and how old it may be however briefly
-/// its ID is kept. A client's estimate of the time is never exact, and a copy takes time to run.
+/// The shortest time to keep an undated ID. A call resends its batch for at most half of that time.
+/// The other half covers [`COPY_DELAY`], and a node that holds the last copy for [`TIMEOUT`].
+pub const UNDATED_KEEP_MIN: Duration = Duration::from_secs(600);
+/// How far a first send may be ahead of cluster time. A fast clock only keeps its IDs for longer, so
+/// this is generous. It catches a wrong unit or year.
+pub const FIRST_SEND_AHEAD_MAX: Duration = Duration::from_secs(24 * 3600);
+/// How far a logged [`crate::CopyDate`] may be ahead of the log's time, and how old it may be however
+/// briefly its ID is kept.
 pub const DATE_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// About how much memory this many rows and request IDs take, with their indexes, if they have
@@ -145,6 +149,25 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
 pub fn check_id(id: &RequestId) -> Result<(), Invalid> {
     check_id_name(id)?;
     if let RequestId::Chosen { keep, .. } = id { check_lifetime(*keep) } else { Ok(()) }
+}
+
+/// Refuses a client's request whose undated ID could give a wrong answer.
+pub fn check_undated(request: &Request) -> Result<(), Invalid> {
+    match request {
+        Request::Cancel(RequestId::Chosen { first_sent: None, .. }) => malformed(
+            "to cancel a chosen ID, give the time of its first send: without it, a batch that never \
+             ran cannot be told from one that committed and has been forgotten",
+        ),
+        // A Kafka producer's batch has a condition on its row, which only one copy can meet.
+        Request::Batch(batch) if batch.is_of_producer() => Ok(()),
+        Request::Batch(batch) if batch.undated_keep().is_some_and(|it| it < UNDATED_KEEP_MIN) => {
+            malformed(
+                "an undated ID must be kept for at least 10 minutes, or a delayed copy could be \
+                 applied again: keep it for longer, or give the time of its first send",
+            )
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Checks a request ID that is only looked up, so that its time to keep does not matter.

@@ -95,7 +95,7 @@ pub enum AbortReason {
     Fenced { index: u32 },
     #[error("offset commit {index} expected another committed offset, and found {found}")]
     OffsetMoved { index: u32, found: Offset },
-    /// No batch under the ID was remembered. See [`crate::RequestId::may_hide_a_commit`].
+    /// The ID was cancelled before any batch had run under it.
     #[error(
         "the request ID is cancelled, so no batch runs under it from now on; one that committed \
          longer ago than a chosen ID's time to keep would have been forgotten"
@@ -291,6 +291,6 @@ pub enum UnknownOutcome {
     #[error("the leader changed or the connection broke")]
     Interrupted,
     /// A retry will not help, and this request ID will not be run again.
-    #[error("the request ID may be too old for its outcome to be remembered")]
+    #[error("the request ID is too old for its outcome to be remembered")]
     TooOld,
 }

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::transaction::TransactionStep;
 use crate::{
-    AbortReason, Batch, CutResponse, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome,
-    RequestId, Row, Scan, ScanPage, SnapshotAnswer, SnapshotRequest, StreamPartition, TermReport,
-    UnconfirmedRead, UnknownOutcome,
+    Batch, CutResponse, FinalOutcome, Key, Name, NotAttempted, Offset, Outcome, RequestId, Row,
+    Scan, ScanPage, SnapshotAnswer, SnapshotRequest, StreamPartition, TermReport, UnconfirmedRead,
+    UnknownOutcome,
 };
 
 /// A request for a partition's leader.
@@ -88,21 +88,6 @@ impl Response {
     pub fn ignoring_replay(self) -> Self {
         match self {
             Self::Replayed(outcome) => Self::Final(outcome),
-            other => other,
-        }
-    }
-
-    /// Whether a batch got this abort from its ID, as even a copy that is too old to run does.
-    pub fn is_stored_abort(&self) -> bool {
-        matches!(self, Self::Replayed(Err(_)) | Self::Final(Err(AbortReason::Cancelled)))
-    }
-
-    /// What to tell a late retry, if a cancel found its ID with a batch's outcome, and this answers the copy
-    /// that [only replays](Batch::only_replays). A cancellation then means that the ID was forgotten in between.
-    pub fn after_vain_cancel(self) -> Self {
-        match self {
-            Self::Final(Err(AbortReason::Cancelled))
-            | Self::Replayed(Err(AbortReason::Cancelled)) => Self::Unknown(UnknownOutcome::TooOld),
             other => other,
         }
     }

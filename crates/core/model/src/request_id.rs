@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AbortReason, Invalid, PartitionId, Timestamp};
+use crate::{Invalid, PartitionId, Timestamp};
 
 /// Identifies a batch across its retries.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,13 +15,17 @@ pub enum RequestId {
     /// An ID that a client library or a node generated. Once it is older than the cluster's ID
     /// window, it is never run again.
     Generated(GeneratedId),
-    /// An ID that the application chose. It has no creation time, so after `keep` it is new again.
+    /// An ID that the application chose. Its partition remembers it until `first_sent + keep`, and
+    /// never runs it after that.
     Chosen {
         name: Bytes,
         /// If set, it is hashed in place of `name` to choose the partition that remembers the ID.
         /// It is part of the ID: the same name with another routing key, or with none, is another
         /// ID.
         routing_key: Option<Bytes>,
+        /// When the batch was first sent. Every retry must give the same time. Without one the ID is
+        /// [undated](Self::undated).
+        first_sent: Option<Timestamp>,
         keep: Duration,
     },
 }
@@ -46,9 +50,6 @@ pub fn place_digest(digest: u128, partition: PartitionId) -> u128 {
     digest & !PARTITION_BITS | u128::from(partition.0) << 64 & PARTITION_BITS
 }
 
-/// How far the clock that gave a time of the first send may be ahead of the one that judges it.
-pub(crate) const CLOCK_SKEW_MAX: Duration = Duration::from_secs(10);
-
 impl GeneratedId {
     pub fn new(created: Timestamp, partition: PartitionId, random: u64) -> Self {
         let partition = u128::from(partition.0 & 0xffff);
@@ -65,42 +66,18 @@ impl GeneratedId {
 }
 
 impl RequestId {
-    /// Returns a chosen ID with no routing key.
-    pub fn chosen(name: Bytes, keep: Duration) -> Self {
-        Self::Chosen { name, routing_key: None, keep }
+    /// Returns a chosen ID with no routing key. Note `first_sent` once, before the batch is first sent,
+    /// and store it with the name if the program may restart. A retry that gives the same time is never
+    /// applied again: once `keep` has passed since then, it is too old.
+    pub fn chosen(name: Bytes, first_sent: impl Into<Timestamp>, keep: Duration) -> Self {
+        Self::Chosen { name, routing_key: None, first_sent: Some(first_sent.into()), keep }
     }
 
-    /// How long ago a batch was first sent. A time in the future is from a wrong clock, so the batch may
-    /// then have any age.
-    pub fn age(first_sent: Timestamp, now: Timestamp) -> Duration {
-        if first_sent - now > CLOCK_SKEW_MAX { Duration::MAX } else { now - first_sent }
-    }
-
-    /// Like [`Self::age`], if `first_sent` is by another clock, which may be fast without that showing.
-    pub fn age_by_another_clock(first_sent: Timestamp, now: Timestamp) -> Duration {
-        Self::age(first_sent, now).max(now + CLOCK_SKEW_MAX - first_sent)
-    }
-
-    /// Whether a batch that was first sent `age` ago may have committed and been forgotten, although a
-    /// look-up of its ID finds this abort. With no age, any cancellation may have come too late. A
-    /// generated ID holds its own age, so the cluster reports it as too old instead.
-    pub fn may_hide_a_commit(&self, abort: &AbortReason, age: Option<Duration>) -> bool {
-        let Self::Chosen { keep, .. } = *self else { return false };
-        age.map_or(*abort == AbortReason::Cancelled, |age| age >= keep)
-    }
-
-    /// Whether a call with this timeout could run a batch that was first sent `age` ago after its ID has
-    /// been forgotten. The caller must then cancel the ID in place of sending the batch. The first half of
-    /// a short time to keep still counts as safe, or no such batch could be sent at all.
-    fn is_too_old_to_send(&self, age: Duration, timeout: Duration) -> bool {
-        let Self::Chosen { keep, .. } = *self else { return false };
-        age >= keep - timeout.saturating_add(crate::limits::COPY_DELAY).min(keep / 2)
-    }
-
-    /// Whether a retry must cancel its ID, by an [age by another clock](Self::age_by_another_clock).
-    pub fn is_too_old_to_send_by_another_clock(&self, age: Duration, timeout: Duration) -> bool {
-        self.may_hide_a_commit(&AbortReason::Cancelled, Some(age))
-            || self.is_too_old_to_send(age.saturating_sub(CLOCK_SKEW_MAX), timeout)
+    /// Returns a chosen ID with no time of its first send. **It is new again `keep` after its batch ran,**
+    /// and a retry is then applied a second time. It cannot be cancelled, and `keep` must be at least
+    /// [`crate::limits::UNDATED_KEEP_MIN`].
+    pub fn undated(name: Bytes, keep: Duration) -> Self {
+        Self::Chosen { name, routing_key: None, first_sent: None, keep }
     }
 
     /// Returns a fixed-size digest of the ID. It is unique in practice, even against a caller who

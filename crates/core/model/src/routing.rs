@@ -204,7 +204,8 @@ mod tests {
         let key = Key::new("accounts", "balance").routed_by("m7");
         assert_eq!(catalog.partition_of_row(&key), catalog.partition_of_key(b"m7"));
         let (name, routing_key) = ("refund".into(), Some("m7".into()));
-        let id = RequestId::Chosen { name, routing_key, keep: Default::default() };
+        let id =
+            RequestId::Chosen { name, routing_key, first_sent: None, keep: Default::default() };
         assert_eq!(catalog.partition_of_id(&id), Ok(catalog.partition_of_key(b"m7")));
     }
 

@@ -5,12 +5,10 @@
 //! `journal/cluster-time.md`.
 
 use std::ops::{Add, Sub};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
-
-use crate::limits::COPY_DELAY;
 
 /// Milliseconds since the Unix epoch, by a wall clock or by cluster time. A wall clock may be
 /// wrong, and may jump.
@@ -40,29 +38,17 @@ pub struct Instant(pub u64);
 
 /// When a copy of a batch with a chosen ID was sent, in milliseconds of cluster time. The clock
 /// epoch is in the high bits, so a date from before an operator moved the time is far from any
-/// since.
+/// since. Only the logs of earlier releases have these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct CopyDate(pub u64);
 
 impl CopyDate {
-    /// What a client sends until it has been told the date. It is always too old.
-    pub const UNKNOWN: Self = Self(0);
     /// Enough until the year 2527.
     const TIME_BITS: u32 = 44;
 
     pub fn new(epoch: u64, time: Timestamp) -> Self {
         Self((epoch << Self::TIME_BITS).saturating_add(time.0))
-    }
-
-    /// The date for a later copy of a call, whose first copy that may have run had this one. It trails
-    /// `now`, so that the copy is not too old. But it stops where the copy could outlive the ID.
-    /// It is odd if it has moved on from the first, and even otherwise.
-    pub fn for_later_copy(self, now: Self, keep: Duration) -> Self {
-        let first = Self(self.0 & !1);
-        let trailing = Self(now.0.saturating_sub(COPY_DELAY.as_millis() as u64 / 2));
-        let date = trailing.clamp(first, first + keep.saturating_sub(COPY_DELAY));
-        if date == first { first } else { Self((date.0 - 1) | 1) }
     }
 
     /// Whether a copy of the same call with an earlier date may have run.
@@ -135,6 +121,13 @@ impl Timestamp {
     }
 }
 
+#[expect(clippy::disallowed_types, reason = "it reads no clock")]
+impl From<std::time::SystemTime> for Timestamp {
+    fn from(time: std::time::SystemTime) -> Self {
+        Self(0) + time.duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+}
+
 /// What a cluster that is restored from a backup needs, to go on with the old cluster's time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeOrigin {
@@ -180,18 +173,3 @@ macro_rules! saturating_arithmetic {
 saturating_arithmetic!(Timestamp, as_millis, from_millis);
 saturating_arithmetic!(Instant, as_micros, from_micros);
 saturating_arithmetic!(CopyDate, as_millis, from_millis);
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_later_copys_date_trails_the_present_until_it_could_outlive_the_id() {
-        let date = |now, keep| CopyDate(1000).for_later_copy(now, Duration::from_secs(keep)).0;
-        let dates = [61_000, 200_000, 900_000].map(|now| date(CopyDate(now), 600));
-        assert_eq!(dates, [1000, 139_999, 480_999]);
-        assert_eq!(date(CopyDate(900_000), 60), 1000);
-        assert_eq!(date(CopyDate::new(1, Timestamp(0)), 600), 480_999);
-        assert_eq!(CopyDate(1001).for_later_copy(CopyDate(1001), COPY_DELAY), CopyDate(1000));
-    }
-}

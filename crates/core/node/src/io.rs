@@ -9,9 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CompactionProgress, CopyDate, EndOffsets, EventLogId, EventsChange, Instant,
-    Layout, NodeId, Offset, PartitionId, RaftGroupId, Resource, Response, Term, TierCommand,
-    TimeOrigin, Timestamp,
+    ClockStatus, CompactionProgress, EndOffsets, EventLogId, EventsChange, Instant, Layout, NodeId,
+    Offset, PartitionId, RaftGroupId, Resource, Response, Term, TierCommand, TimeOrigin, Timestamp,
 };
 
 use crate::{
@@ -343,15 +342,11 @@ pub enum Effect {
         /// The time by which to date new request IDs. It is later than `now` while the length of a
         /// stop is in doubt, and after cluster time has been set back.
         id_time: Timestamp,
-        /// The date for a copy that is sent now.
-        date: CopyDate,
         /// For a backup to keep.
         origin: TimeOrigin,
     },
     /// Reports the state of the node's clocks, about once a second.
     Clocks(ClockStatus),
-    /// Reports the time by which to judge the ages of chosen IDs, after each vote.
-    CallersTime(Box<kore_model::CallersTime>),
     /// This node's replica has learned of a change in its group's leader.
     Leader {
         group: GroupId,

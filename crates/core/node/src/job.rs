@@ -5,10 +5,10 @@ use kore_control::{ClusterMap, GroupId, MetadataProposal};
 use kore_model::forgetting::ForgetOrder;
 use kore_model::transaction::{TransactionRequest, TransactionTable};
 use kore_model::{
-    Batch, Catalog, CopyDate, CutRequest, EventLogId, Invalid, Layout, NotAttempted, PartitionId,
+    Batch, Catalog, CutRequest, EventLogId, Invalid, Layout, NotAttempted, PartitionId,
     RaftGroupId, Request, RequestId, Scan, ScanView, TableId, limits,
 };
-use kore_partition::{AddLocking, RequestIdPart, RowKey};
+use kore_partition::{RequestIdPart, RowKey};
 
 use crate::snapshot_job::SnapshotJob;
 
@@ -117,22 +117,11 @@ impl Job {
     /// Validates the request and resolves its names. It needs no worker, so that this cost falls
     /// on the thread that read the request.
     pub fn new(map: &ClusterMap, request: &Request) -> Result<Self, Invalid> {
-        Self::dated(map, request, None)
-    }
-
-    /// Like [`Self::new`], for a copy that says when it was sent.
-    pub fn dated(
-        map: &ClusterMap,
-        request: &Request,
-        date: Option<CopyDate>,
-    ) -> Result<Self, Invalid> {
         let catalog = &map.catalog;
         let (partition, body) = match request {
             Request::Batch(batch) => {
                 ForgetOrder::of(request)?;
-                let date = date.into_iter().chain(batch.date_max).min();
-                let date = if batch.only_replays { Some(CopyDate::UNKNOWN) } else { date };
-                let plan = BatchPlan::with_options(catalog, batch, AddLocking::Shared, date)?;
+                let plan = BatchPlan::new(catalog, batch)?;
                 (plan.home_partition(), JobBody::Batch(plan))
             }
             Request::Get(key) => {

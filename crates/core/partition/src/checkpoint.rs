@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::Codec;
 use crate::entry::MALFORMED;
 use crate::event_ages::EventAging;
+use crate::first_sends::FirstSends;
 use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
 use crate::request_ids::RequestIdDelta;
@@ -76,6 +77,7 @@ pub(crate) enum Item<'a> {
     CommitTime(Attempt, CommitTime),
     /// It follows [`Self::EventAging`].
     EarlyDates(kore_model::EarlyDates),
+    FirstSends(FirstSends),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -256,6 +258,9 @@ impl Partition {
         if let Some(over) = self.request_ids.given_up_over {
             slice.push(&Item::IdsGivenUp(over));
         }
+        if self.request_ids.first_sends != FirstSends::default() {
+            slice.push(&Item::FirstSends(self.request_ids.first_sends));
+        }
         if self.event_aging != EventAging::default() {
             slice.push(&Item::EventAging(self.event_aging.clone()));
         }
@@ -338,6 +343,7 @@ impl CheckpointLoader {
                 Item::Reservations(all) => self.reservations = all,
                 Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
                 Item::IdsGivenUp(over) => self.partition.request_ids.given_up_over = Some(over),
+                Item::FirstSends(it) => self.partition.request_ids.first_sends = it,
                 Item::EventAging(aging) => self.partition.event_aging = aging,
                 Item::EarlyDates(dates) => self.partition.event_aging.early = dates,
                 Item::Starts(starts) => self.partition.starts = Some(starts),

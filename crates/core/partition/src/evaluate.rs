@@ -75,7 +75,9 @@ impl Partition {
         }
         // A lookup gets its answer only here, under the ID's lock, because only then is it known
         // that no earlier copy of the batch is about to commit.
-        if matches!(id.lifetime, IdLifetime::Lookup { .. }) {
+        if matches!(id.lifetime, IdLifetime::Lookup { .. })
+            || id.lifetime.is_from_future(self.time())
+        {
             return Err(Duplicate::FromFuture.into());
         }
         if id.is_cancellation() {

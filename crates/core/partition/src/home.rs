@@ -56,7 +56,7 @@ impl Partition {
         // Rule 4: check the request ID before the votes, because a retry of a committed batch fails
         // its own conditions.
         if let Some(id) = &sub_batch.id
-            && let Some(duplicate) = self.stored_duplicate(id)
+            && let Some(duplicate) = self.judge_id(id)
         {
             self.release(attempt);
             // If it is not, the ID is too old, and an earlier copy of the batch may still commit.

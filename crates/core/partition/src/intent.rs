@@ -265,7 +265,7 @@ impl Partition {
             } else {
                 rare!("a queued prepare got its locks");
                 let sub_batch = &intent.sub_batch.open();
-                let evaluated = match sub_batch.id.and_then(|id| self.stored_duplicate(&id)) {
+                let evaluated = match sub_batch.id.and_then(|id| self.judge_id(&id)) {
                     Some(duplicate) => Err(duplicate.into()),
                     None => self.evaluate(attempt, sub_batch, &self.precheck(sub_batch)),
                 };

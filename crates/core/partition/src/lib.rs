@@ -23,6 +23,7 @@ mod event_ages;
 mod event_sizes;
 mod expiry;
 mod fence;
+mod first_sends;
 mod hash_index;
 mod home;
 mod intent;

@@ -53,7 +53,7 @@ impl Partition {
             return Vote::Conflict.into();
         }
         if let Some(id) = &sub_batch.id
-            && let Some(duplicate) = self.stored_duplicate(id)
+            && let Some(duplicate) = self.judge_id(id)
         {
             let is_settled = self.is_settled(id, &duplicate);
             return Some(if is_settled { Vote::Duplicate(duplicate) } else { Vote::Conflict });

@@ -194,14 +194,22 @@ impl Partition {
     }
 
     /// Why a batch with this request ID must not run, if there is a reason. The answer stays true,
-    /// so even a stale replica may give it.
+    /// so even a stale replica may give it. A chosen ID with a later date has none until it is logged.
     pub fn duplicate(&self, id: &RequestIdPart) -> Option<Duplicate> {
-        self.stored_duplicate(id).filter(|duplicate| self.is_settled(id, duplicate))
+        self.stored_duplicate(id).filter(|duplicate| {
+            self.is_settled(id, duplicate) && self.request_ids.lasts(id, duplicate)
+        })
     }
 
     /// Like [`Self::duplicate`], but it may say "too old" of a batch that can still commit.
     pub(crate) fn stored_duplicate(&self, id: &RequestIdPart) -> Option<Duplicate> {
-        self.request_ids.duplicate(id, self.highest_time())
+        self.request_ids.duplicate(id, self.time(), self.highest_time())
+    }
+
+    /// Like [`Self::stored_duplicate`], for the ID of a command that is being applied.
+    pub(crate) fn judge_id(&mut self, id: &RequestIdPart) -> Option<Duplicate> {
+        self.request_ids.note(id, self.time());
+        self.stored_duplicate(id)
     }
 
     /// Whether a caller may be told this. "Too old" says that the batch will not commit now, which

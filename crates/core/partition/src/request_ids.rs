@@ -1,9 +1,9 @@
 //! The final outcomes of recent request IDs, which make retries idempotent.
 //!
 //! A generated ID is forgotten only when the log's time is a whole window past the ID's creation.
-//! From then on it is too old to run. So it is never applied twice, whatever the clocks do. A
-//! chosen ID is new again once it is forgotten, and only the date of a late copy keeps that from
-//! running.
+//! From then on it is too old to run. So it is never applied twice, whatever the clocks do. The same
+//! holds for a chosen ID, from its first send and its time to keep. Only an undated one is new again
+//! once it is forgotten.
 //!
 //! A hot partition remembers millions of IDs. They are kept in time buckets that expire as a whole,
 //! and a generated ID's creation time determines its bucket. So there is no single large hash table
@@ -20,6 +20,7 @@ use kore_model::{AbortReason, FinalOutcome, FoundState, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::first_sends::FirstSends;
 use crate::hash_index::HashIndex;
 use crate::prefetch::prefetch_bytes;
 use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
@@ -37,7 +38,7 @@ pub enum Duplicate {
     Reused,
     /// The ID, or the copy, is so old that the batch may have run and been forgotten.
     TooOld,
-    /// The ID's creation time is in the future, so it was only looked up, and it has no outcome.
+    /// The ID's date is in the future, so it was only looked up, and it has no outcome.
     FromFuture,
 }
 
@@ -60,6 +61,7 @@ pub(crate) struct RequestIds {
     moved: BTreeSet<BucketKey>,
     /// The least `kept_longer_than` of the orders to give up IDs.
     pub given_up_over: Option<Duration>,
+    pub first_sends: FirstSends,
 }
 
 type Digest = [u8; 16];
@@ -164,7 +166,7 @@ impl Hash for RequestIds {
     /// Hashes only the logical state, and not the indexes or what is dirty.
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.buckets.sorted().for_each(|(key, it)| (key, it.until, &it.outcomes).hash(state));
-        self.given_up_over.hash(state);
+        (self.given_up_over, self.first_sends).hash(state);
     }
 }
 
@@ -181,6 +183,7 @@ impl RequestIds {
             tombstones: Vec::new(),
             moved: BTreeSet::new(),
             given_up_over: None,
+            first_sends: FirstSends::default(),
         }
     }
 
@@ -196,20 +199,97 @@ impl RequestIds {
         self.bytes
     }
 
-    pub fn duplicate(&self, id: &RequestIdPart, now: Timestamp) -> Option<Duplicate> {
-        match (self.find(id), id.lifetime) {
-            (Some(stored), _) if stored.answers(id) => {
-                let outcome = postcard::from_bytes(&stored.outcome).expect("we encoded it");
-                Some(Duplicate::Final(outcome))
-            }
-            (Some(_), _) => Some(Duplicate::Reused),
-            (None, IdLifetime::Generated { created } | IdLifetime::Lookup { created })
-                if created + self.window < now =>
+    /// `now` is the log's time, and `highest` the latest that it has ever had.
+    pub fn duplicate(
+        &self,
+        id: &RequestIdPart,
+        now: Timestamp,
+        highest: Timestamp,
+    ) -> Option<Duplicate> {
+        let found = self.find(id).map(|stored| match stored.answers(id) {
+            true => Duplicate::Final(postcard::from_bytes(&stored.outcome).expect("we encoded it")),
+            false => Duplicate::Reused,
+        });
+        match (found, id.lifetime) {
+            (committed @ Some(Duplicate::Final(Ok(_))), _) => committed,
+            // Whatever else is found may be of a later use of the name, and hide a forgotten commit.
+            (_, IdLifetime::FirstSent { first_sent, keep })
+                if self.first_sends.has_ended(first_sent, keep, now) =>
             {
                 Some(Duplicate::TooOld)
             }
-            (None, _) => None,
+            (None, IdLifetime::FirstSent { first_sent, keep })
+                if self.first_sends.may_be_given_up(first_sent) && self.may_be_given_up(keep) =>
+            {
+                Some(Duplicate::TooOld)
+            }
+            (None, IdLifetime::Generated { created } | IdLifetime::Lookup { created })
+                if created + self.window < highest =>
+            {
+                Some(Duplicate::TooOld)
+            }
+            (found, _) => found,
         }
+    }
+
+    /// Makes the answer to a chosen ID last: no copy with its date may run once it has been answered.
+    /// So if its outcome was stored under an earlier date, this keeps it until the end of the later one.
+    pub fn note(&mut self, id: &RequestIdPart, now: Timestamp) {
+        let IdLifetime::FirstSent { first_sent, keep } = id.lifetime else { return };
+        if id.lifetime.is_from_future(now) {
+            return;
+        }
+        self.first_sends.note(first_sent);
+        if let Some(place) = self.place_that_ends_early(id) {
+            let (until, stored) = self.take_chosen(place);
+            let key = BucketKey::after(first_sent + keep);
+            self.insert(key, until, true, stored);
+            self.dirty.insert(key);
+        }
+    }
+
+    /// Whether this answer to the ID lasts without a call of [`Self::note`].
+    pub fn lasts(&self, id: &RequestIdPart, answer: &Duplicate) -> bool {
+        let IdLifetime::FirstSent { first_sent, .. } = id.lifetime else { return true };
+        match answer {
+            Duplicate::TooOld => self.first_sends.has_noted(first_sent),
+            _ => self.place_that_ends_early(id).is_none(),
+        }
+    }
+
+    /// The place of the ID's outcome, if that would be forgotten while the ID can still run.
+    fn place_that_ends_early(&self, id: &RequestIdPart) -> Option<OutcomePlace> {
+        let needed = BucketKey::after(id.lifetime.end()?);
+        self.place_of_chosen(id.digest).filter(|&OutcomePlace(key, _)| key < needed)
+    }
+
+    /// Removes one chosen ID. Returns its bucket's `until`, and its outcome.
+    fn take_chosen(&mut self, OutcomePlace(key, at): OutcomePlace) -> (Timestamp, StoredOutcome) {
+        let bucket = self.buckets.get_mut(&key).expect("the place exists");
+        let (until, stored) = (bucket.until, bucket.outcomes[at as usize].clone());
+        if bucket.outcomes.len() == 1 {
+            self.remove_with_tombstone(key);
+            return (until, stored);
+        }
+        bucket.outcomes.swap_remove(at as usize);
+        let (digest, last) = (u128::from_ne_bytes(stored.digest), bucket.outcomes.len() as u32);
+        bucket.index.remove(bucket.index.hash(digest), |it| it == at);
+        self.chosen.remove(self.chosen.hash(digest), |it| it == OutcomePlace(key, at));
+        if let Some(moved) = bucket.outcomes.get(at as usize) {
+            let digest = u128::from_ne_bytes(moved.digest);
+            let number = bucket.index.find_mut(bucket.index.hash(digest), |it| it == last);
+            *number.expect("every outcome is in its bucket's index") = at;
+            let is_last = |it| it == OutcomePlace(key, last);
+            if let Some(place) = self.chosen.find_mut(self.chosen.hash(digest), is_last) {
+                *place = OutcomePlace(key, at);
+            }
+        }
+        bucket.bytes -= stored.bytes();
+        (self.len, self.bytes) = (self.len - 1, self.bytes - stored.bytes());
+        // A checkpoint can only add to a bucket, so it must write this one anew.
+        self.tombstones.extend((std::mem::take(&mut bucket.saved) > 0).then_some(key));
+        self.dirty.insert(key);
+        (until, stored)
     }
 
     pub fn prefetch(&self, id: &RequestIdPart) {
@@ -236,6 +316,9 @@ impl RequestIds {
             }
             IdLifetime::Chosen { keep } => {
                 (BucketKey::after(time_bounds.latest + keep), time_bounds.latest, true)
+            }
+            IdLifetime::FirstSent { first_sent, keep } => {
+                (BucketKey::after(first_sent + keep), time_bounds.latest, true)
             }
             // The ID must outlast the other copies of this date, even if that is a little ahead.
             IdLifetime::Dated { keep, date } => {
@@ -284,11 +367,12 @@ impl RequestIds {
     }
 
     /// Carries out an operator's order. An ID is still kept for as long as a copy from the call that
-    /// stored it may run, since that caller could do nothing about it.
+    /// stored it may run, since the caller of an undated one could do nothing about that.
     pub fn forget(&mut self, order: ForgetOrder, now: Timestamp) {
         if order.what == Forget::Ids {
             let over = order.kept_longer_than;
             self.given_up_over = Some(self.given_up_over.unwrap_or(over).min(over));
+            self.first_sends.give_up();
         }
         let after = BucketKey::after(now + order.kept_longer_than).0;
         self.rewrite_chosen(after, |key, until, stored| match order.what {
@@ -423,13 +507,8 @@ impl RequestIds {
             IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
                 BucketKey::after(created + self.window)
             }
-            IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } => {
-                let stored = |OutcomePlace(key, at)| &self.buckets[&key].outcomes[at as usize];
-                let is_match = |place| stored(place).digest == id.digest;
-                return self
-                    .chosen
-                    .find(self.chosen.hash(u128::from_ne_bytes(id.digest)), is_match)
-                    .map(stored);
+            IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } | IdLifetime::FirstSent { .. } => {
+                return self.place_of_chosen(id.digest).map(|place| self.outcome_at(place));
             }
         };
         let TimeBucket { outcomes, index, .. } = self.buckets.get(&key)?;
@@ -437,6 +516,15 @@ impl RequestIds {
         index
             .find(index.hash(u128::from_ne_bytes(id.digest)), is_match)
             .map(|at| &outcomes[at as usize])
+    }
+
+    fn place_of_chosen(&self, digest: Digest) -> Option<OutcomePlace> {
+        let is_match = |place| self.outcome_at(place).digest == digest;
+        self.chosen.find(self.chosen.hash(u128::from_ne_bytes(digest)), is_match)
+    }
+
+    fn outcome_at(&self, OutcomePlace(key, at): OutcomePlace) -> &StoredOutcome {
+        &self.buckets[&key].outcomes[at as usize]
     }
 
     fn insert(
@@ -511,6 +599,66 @@ fn pack(outcome: &FinalOutcome) -> PackedOutcome {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const KEEP: Duration = Duration::from_secs(10);
+
+    fn chosen(number: u8, first_sent: u64, keep: Duration) -> RequestIdPart {
+        let lifetime = IdLifetime::FirstSent { first_sent: Timestamp(first_sent), keep };
+        RequestIdPart { digest: [number; 16], fingerprint: [0; 8], lifetime }
+    }
+
+    /// Applies a copy at this time, as a partition does. It commits if it gets `None`.
+    fn send(ids: &mut RequestIds, id: RequestIdPart, now: u64) -> Option<Duplicate> {
+        let now = Timestamp(now);
+        ids.expire(now, usize::MAX);
+        ids.note(&id, now);
+        let answer = ids.duplicate(&id, now, now);
+        if answer.is_none() {
+            ids.remember(&id, &Ok(Default::default()), TimeBounds { earliest: now, latest: now });
+        }
+        answer
+    }
+
+    fn replay() -> Option<Duplicate> {
+        Some(Duplicate::Final(Ok(Default::default())))
+    }
+
+    #[test]
+    fn a_replay_with_a_later_date_keeps_only_its_own_id_for_longer_also_in_the_checkpoint() {
+        let [mut ids, mut loaded] = [KEEP; 2].map(RequestIds::new);
+        for number in 0..4 {
+            assert_eq!(send(&mut ids, chosen(number, 1000, KEEP), 1000), None);
+        }
+        for (number, first_sent) in [(0, 5000), (3, 5000), (0, 6000), (3, 9000)] {
+            ids.save(|change| {
+                loaded.load(change);
+                true
+            });
+            let later = chosen(number, first_sent, KEEP);
+            assert!(!ids.lasts(&later, &replay().unwrap()));
+            assert_eq!(send(&mut ids, later, 9000), replay());
+            assert!(ids.lasts(&later, &replay().unwrap()));
+        }
+        ids.unsaved().for_each(|change| loaded.load(change));
+        for mut ids in [ids, loaded] {
+            assert_eq!((ids.len(), ids.bytes()), (4, 4 * size_of::<StoredOutcome>()));
+            assert_eq!(send(&mut ids, chosen(2, 1000, KEEP), 11_000), replay());
+            assert_eq!(send(&mut ids, chosen(0, 6000, KEEP), 16_000), replay());
+            assert_eq!(send(&mut ids, chosen(2, 1000, KEEP), 16_000), Some(Duplicate::TooOld));
+            assert_eq!(send(&mut ids, chosen(0, 6000, KEEP), 17_000), Some(Duplicate::TooOld));
+            assert_eq!(ids.len(), 1);
+        }
+    }
+
+    #[test]
+    fn an_id_that_was_given_up_is_too_old_and_others_still_run() {
+        let (mut ids, long) = (RequestIds::new(KEEP), 1000 * KEEP);
+        assert_eq!(send(&mut ids, chosen(0, 1000, long), 1000), None);
+        ids.forget(ForgetOrder { what: Forget::Ids, kept_longer_than: long / 2 }, Timestamp(2000));
+        assert_eq!(send(&mut ids, chosen(0, 1000, long), 200_000), Some(Duplicate::TooOld));
+        assert_eq!(send(&mut ids, chosen(1, 1000, long / 4), 200_000), None);
+        assert_eq!(send(&mut ids, chosen(2, 3000, long), 200_000), None);
+    }
 
     #[test]
     fn a_leap_reaches_the_checkpoint_and_writes_no_generated_id_again() {

@@ -57,14 +57,16 @@ pub struct RequestIdPart {
 pub enum IdLifetime {
     /// The client library generated the ID. It is remembered for the cluster's ID window.
     Generated { created: Timestamp },
-    /// The caller chose the ID, and how long to keep it.
+    /// An undated chosen ID. It is remembered for `keep` from when it is stored, and is then new again.
     Chosen { keep: Duration },
     /// A generated ID whose creation time is in the future. It gets its stored outcome if there is
     /// one, and its batch never runs.
     Lookup { created: Timestamp },
-    /// A chosen ID, in a copy that says when it was sent. The copy runs only for `keep` from then,
-    /// and never after [`limits::COPY_DELAY`]. The ID is remembered for at least `keep` from the date.
+    /// What earlier releases logged for a chosen ID, in a copy that said when it was sent. The copy ran
+    /// only for `keep` from then, and never after [`limits::COPY_DELAY`].
     Dated { keep: Duration, date: CopyDate },
+    /// A chosen ID. It is remembered until `first_sent + keep`, and is then too old.
+    FirstSent { first_sent: Timestamp, keep: Duration },
 }
 
 /// A borrowed sub-batch whose header has been decoded.
@@ -118,7 +120,17 @@ impl<'a> Iterator for Parts<'a> {
 
 impl IdLifetime {
     pub fn is_chosen(self) -> bool {
-        matches!(self, Self::Chosen { .. } | Self::Dated { .. })
+        matches!(self, Self::Chosen { .. } | Self::Dated { .. } | Self::FirstSent { .. })
+    }
+
+    /// The last time at which a chosen ID may run, unless it is undated.
+    pub fn end(self) -> Option<Timestamp> {
+        if let Self::FirstSent { first_sent, keep } = self { Some(first_sent + keep) } else { None }
+    }
+
+    /// Whether a first send is so far ahead of the log's time that it must be a mistake.
+    pub(crate) fn is_from_future(self, now: Timestamp) -> bool {
+        matches!(self, Self::FirstSent { first_sent, .. } if first_sent > now + limits::FIRST_SEND_AHEAD_MAX)
     }
 }
 
@@ -130,19 +142,12 @@ impl RequestIdPart {
     pub fn new(catalog: &Catalog, id: &RequestId, fingerprint: [u8; 8]) -> Self {
         let lifetime = match *id {
             RequestId::Generated(id) => IdLifetime::Generated { created: id.created() },
-            RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },
+            RequestId::Chosen { first_sent: Some(first_sent), keep, .. } => {
+                IdLifetime::FirstSent { first_sent, keep }
+            }
+            RequestId::Chosen { first_sent: None, keep, .. } => IdLifetime::Chosen { keep },
         };
         Self { digest: catalog.digest_of(id).to_be_bytes(), fingerprint, lifetime }
-    }
-
-    /// Gives a chosen ID the date of its copy. A generated ID has a date of its own.
-    pub fn dated(self, date: Option<CopyDate>) -> Self {
-        match (self.lifetime, date) {
-            (IdLifetime::Chosen { keep }, Some(date)) => {
-                Self { lifetime: IdLifetime::Dated { keep, date }, ..self }
-            }
-            _ => self,
-        }
     }
 
     /// The ID as a cancellation has it. An inspection uses it too, to match any batch.

@@ -156,7 +156,7 @@ impl Partition {
         created + self.request_ids.window() < self.time() + doubt.stop.min
     }
 
-    /// Whether another copy may have run and been forgotten, or would be forgotten too
+    /// For an earlier release's entry: whether another copy may have run and been forgotten, or would be forgotten too
     /// soon if this one ran. Ask only while an entry is applied, because the log's time is old
     /// between entries.
     pub(crate) fn is_misdated(&self, id: &RequestIdPart) -> bool {
@@ -238,6 +238,10 @@ impl Partition {
         // An intent that came before a row's expiry must still have come before it.
         self.intents.all.values_mut().for_each(|intent| intent.since = intent.since.moved(set_ms));
         let highest = self.highest_time();
+        if set_ms < 0 {
+            let by = Duration::from_millis(set_ms.unsigned_abs()).max(self.time() - time.earliest);
+            self.request_ids.first_sends.set_back(by);
+        }
         let timeline = self.timeline.get_or_insert_default();
         timeline.basis = basis;
         if set_ms < 0 {

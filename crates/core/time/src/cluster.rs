@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kore_model::{CallersTime, ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
+use kore_model::{ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::ClockBounds;
@@ -64,8 +64,6 @@ pub struct ClusterClock {
     led_since: Option<Instant>,
     last: Option<NodeTime>,
     reported: ClockStatus,
-    /// The last cluster time at which the wall clocks were near it.
-    followed: Timestamp,
 }
 
 /// The cluster time that an incarnation leaves in the WAL for the next.
@@ -345,21 +343,6 @@ impl ClusterClock {
             self.reported = new;
         }
         self.reported
-    }
-
-    /// What the last update shows of callers' clocks.
-    pub fn callers_time(&mut self, heard: &Heard) -> Option<CallersTime> {
-        let (ours, read) = (self.last?.ours, heard.now);
-        let ClockStatus { state, median_ahead_ms, .. } = self.compare(Some(heard));
-        let (cluster, elapsed) = (ours.date().earliest.at(read), ours.elapsed.earliest.at(read));
-        if state == ClockState::Following {
-            self.followed = cluster;
-        }
-        // If we have been set back, it is not known when a majority agreed.
-        let unchecked = if ours.agreed <= elapsed { elapsed - ours.agreed } else { Duration::MAX };
-        let agreed = Instant(0) + (read - Instant(0)).saturating_sub(unchecked);
-        let (checked, walls_ahead) = (self.last?.heard_since.max(agreed), span(median_ahead_ms));
-        Some(CallersTime { cluster, read, checked, state, walls_ahead, followed: self.followed })
     }
 
     fn compare(&self, heard: Option<&Heard>) -> ClockStatus {

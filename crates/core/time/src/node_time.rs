@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_model::{CopyDate, Instant, TimeOrigin, Timestamp};
+use kore_model::{Instant, TimeOrigin, Timestamp};
 
 use crate::bounds::{ClockBounds, ClockReading};
 use crate::heartbeat::{Estimate, Source};
@@ -82,12 +82,6 @@ impl NodeTime {
     /// while cluster time disagrees with them, because they may be the ones that are right.
     pub fn latest_client_time(&self, now: Instant) -> Timestamp {
         self.ours.date().later(self.walls).latest.at(now).max(self.id_time(now))
-    }
-
-    /// The date for a copy that is sent now. It goes by the later bound, because a log's time may
-    /// have come further than our earlier one.
-    pub fn copy_date(&self, now: Instant) -> CopyDate {
-        CopyDate::new(self.ours.leaps.epoch, self.at(now).latest)
     }
 
     /// What a backup must keep, for a restored cluster to go on with this time.

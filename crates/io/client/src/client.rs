@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Add, Batch, CopyDate, Event, EventOffset, Expect, Key, Name, Offset, Receipt, Request,
-    RequestId, Response, Row, StreamPartition, UnknownOutcome, Version, WriteResult,
+    Add, Batch, Event, EventOffset, Expect, Key, Name, Offset, Receipt, Request, RequestId,
+    Response, Row, StreamPartition, UnknownOutcome, Version, WriteResult,
 };
 
 use crate::driver::{self, Driver};
@@ -145,11 +145,6 @@ impl Client {
     #[doc(hidden)]
     pub fn expire_requests(&self, groups: Arc<BTreeSet<GroupId>>) {
         self.driver.expire(groups);
-    }
-
-    /// Tells the client the date for its copies, which it would otherwise have to ask a node for.
-    pub fn learn_date(&self, date: CopyDate) {
-        self.driver.with(|dispatcher| dispatcher.learn_date(self.driver.now(), date));
     }
 
     /// Returns the newest map that this client has seen. [`Self::describe`] fetches a fresh one.

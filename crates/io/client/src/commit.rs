@@ -2,23 +2,17 @@
 
 use std::fmt;
 use std::ops::Deref;
-use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use kore_model::{
     AbortReason, Batch, FoundState, Invalid, Key, NotAttempted, OffsetCommit, Outcome, Receipt,
-    Request, RequestId, Response, Timestamp, UnknownOutcome,
+    Request, RequestId, Response, UnknownOutcome,
 };
-use tokio::time::{Instant, sleep};
 
-use crate::driver::wall_time;
 use crate::outcomes::outcome;
 use crate::policy::ClientTask;
 use crate::{Client, Error};
-
-/// How long to wait before asking again a cluster that has yet to learn the date.
-const DATE_DELAY: Duration = Duration::from_millis(50);
 
 /// A batch that has committed. It dereferences to its [`Receipt`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -82,15 +76,8 @@ impl Client {
     }
 
     async fn commit_as_is(&self, batch: Batch) -> Result<Committed, CommitError> {
-        let is_chosen = matches!(batch.id, Some(RequestId::Chosen { .. }));
-        let (earlier, now) = (batch.first_sent, is_chosen.then(wall_time));
-        let origin = batch.clock_origin.or_else(|| now.map(clock_origin));
-        let retry = earlier.map(|_| Box::new(batch.clone()));
-        let (id, mut request) = (batch.id.clone(), Arc::new(Request::Batch(batch)));
-        let response = match retry {
-            Some(batch) => Box::pin(self.send_retry(*batch)).await,
-            None => self.driver.run(ClientTask::Request(request.clone()), self.timeout).await,
-        };
+        let (id, request) = (batch.id.clone(), Arc::new(Request::Batch(batch)));
+        let response = self.driver.run(ClientTask::Request(request.clone()), self.timeout).await;
         let is_replay = response.is_replayed();
         let failure = match outcome(response) {
             Outcome::Committed(receipt) => return Ok(Committed { id, receipt, is_replay }),
@@ -98,98 +85,17 @@ impl Client {
             Outcome::NotAttempted(reason) => CommitFailure::NotAttempted(reason),
             Outcome::Unknown(reason) => CommitFailure::Unknown(reason),
         };
-        if let CommitFailure::Unknown(_) = failure
-            && is_chosen
-            && let Request::Batch(batch) = Arc::make_mut(&mut request)
-        {
-            (batch.first_sent, batch.clock_origin) = (earlier.or(now), origin);
-        }
         Err(CommitError { failure, request })
     }
 
-    /// Sends the batch, unless it is a late retry.
     pub(crate) fn send_batch(&self, mut batch: Batch) -> impl Future<Output = Response> {
         batch.checks_offsets = !batch.offset_commits.is_empty();
-        match batch.first_sent.is_some() {
-            true => Box::pin(self.send_retry(batch)).left_future(),
-            false => self.forward(Request::Batch(batch), self.timeout).right_future(),
-        }
-    }
-
-    /// Sends a batch that says when it was first sent, so that no copy can outlive its ID.
-    async fn send_retry(&self, batch: Batch) -> Response {
-        if batch.is_late_retry(retry_time(&batch), self.timeout) {
-            return self.answer_late_retry(batch).await;
-        }
-        let deadline = Instant::now() + self.timeout;
-        let date = self.in_time(async {
-            loop {
-                if let Some(date) = self.driver.with(|it| it.date(self.driver.now())) {
-                    return Ok(date);
-                }
-                sleep(DATE_DELAY).await;
-                _ = self.describe().await;
-            }
-        });
-        let Ok(date) = date.await else {
-            return Response::NotAttempted(NotAttempted::Unavailable { partition: None });
-        };
-        let now_max = batch.first_sent.zip(age_max(&batch)).map(|(sent, age)| sent + age);
-        let date_max = now_max.and_then(|now| batch.last_safe_date(date, now));
-        let copy = Request::Batch(Batch { date_max, ..batch.clone() });
-        let response = self.forward(copy, deadline - Instant::now()).await;
-        let is_old =
-            |id: &RequestId| id.may_hide_a_commit(&AbortReason::Cancelled, age_max(&batch));
-        match response.is_stored_abort() && batch.id.as_ref().is_some_and(is_old) {
-            true => Response::Unknown(UnknownOutcome::TooOld),
-            false => response,
-        }
-    }
-
-    /// Cancels the ID in place of running the batch. It gives the first outcome if that is still known.
-    async fn answer_late_retry(&self, batch: Batch) -> Response {
-        let id = batch.id.clone().expect("a late retry has one");
-        let deadline = Instant::now() + self.timeout;
-        match self.cancel_aged(id, || age_max(&batch)).await {
-            Ok(cancelled @ Err(AbortReason::Cancelled)) => Response::Replayed(cancelled),
-            Ok(_) => {
-                let replay = Request::Batch(Batch { only_replays: true, ..batch });
-                self.forward(replay, deadline - Instant::now()).await.after_vain_cancel()
-            }
-            Err(Error::Unknown(why)) => Response::Unknown(why),
-            Err(_) => Response::Unknown(UnknownOutcome::Interrupted),
-        }
+        self.forward(Request::Batch(batch), self.timeout)
     }
 
     /// Like [`Self::commit`], for a caller that records or counts all four outcomes alike.
     pub fn commit_outcome(&self, batch: Batch) -> impl Future<Output = Outcome> {
         self.send_batch(batch).map(outcome)
-    }
-}
-
-fn age_max(batch: &Batch) -> Option<Duration> {
-    batch.first_sent.map(|sent| RequestId::age_by_another_clock(sent, retry_time(batch)))
-}
-
-fn monotonic_time() -> Duration {
-    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
-    START.elapsed()
-}
-
-/// See [`Batch::clock_origin`].
-fn clock_origin(now: Timestamp) -> Timestamp {
-    Timestamp(now.0.saturating_sub(monotonic_time().as_millis() as u64))
-}
-
-/// The present by the clock of the batch's first send, had that not been set back. The wall clock counts
-/// too, because the monotonic one stops in a suspend. So a first send in its future still has no known age.
-fn retry_time(batch: &Batch) -> Timestamp {
-    let now = wall_time();
-    match batch.first_sent.zip(batch.clock_origin) {
-        Some((sent, origin)) if RequestId::age(sent, now) < Duration::MAX => {
-            now.max(origin + monotonic_time())
-        }
-        _ => now,
     }
 }
 

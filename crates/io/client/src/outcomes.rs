@@ -1,13 +1,10 @@
 //! Finding out what became of a batch: by its request ID, or from a replayed response.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
 use kore_model::{
-    AbortReason, Batch, FinalOutcome, Outcome, Receipt, Request, RequestId, Response, Timestamp,
+    AbortReason, Batch, FinalOutcome, Outcome, Receipt, Request, RequestId, Response,
     UnknownOutcome,
 };
 
-use crate::driver::wall_time;
 use crate::{Client, Error};
 
 /// What the cluster knows of a request ID.
@@ -18,11 +15,11 @@ pub enum Inspection {
     Committed(Receipt),
     /// The ID was aborted or cancelled, and nothing will be written under it. This is final.
     Aborted(AbortReason),
-    /// The ID has no outcome so far, and a copy of its batch may still commit. A chosen ID also has
+    /// The ID has no outcome so far, and a copy of its batch may still commit. An undated ID also has
     /// none once its time to keep has passed. [`Client::cancel`] gives a final answer.
     NoOutcome,
-    /// Its batch may have committed, and will not now. A generated ID is older than the ID window, or
-    /// a chosen ID was cancelled, perhaps after its time to keep. [`Client::cancel_since`] tells which.
+    /// Its batch may have committed, and will not now. The ID is past the ID window, or past its time
+    /// to keep.
     Forgotten,
 }
 
@@ -49,13 +46,10 @@ impl Client {
         CommitReport { id, is_replay: response.is_replayed(), outcome: outcome(response) }
     }
 
-    /// Looks up the outcome of a request ID, linearizably, and changes nothing. A chosen ID's time
+    /// Looks up the outcome of a request ID, linearizably, and changes nothing. An undated ID's time
     /// to keep is ignored.
     pub async fn inspect(&self, id: RequestId) -> Result<Inspection, Error> {
-        match self.call(Request::Inspect(id.clone()), self.timeout).await {
-            Response::Final(Err(abort)) if id.may_hide_a_commit(&abort, None) => {
-                Ok(Inspection::Forgotten)
-            }
+        match self.call(Request::Inspect(id), self.timeout).await {
             Response::Final(Ok(receipt)) => Ok(Inspection::Committed(receipt)),
             Response::Final(Err(reason)) => Ok(Inspection::Aborted(reason)),
             Response::NoOutcome => Ok(Inspection::NoOutcome),
@@ -68,34 +62,10 @@ impl Client {
     /// [`AbortReason::Cancelled`], so that no copy of its batch can commit later. A batch that has
     /// committed stays committed. It is safe to retry.
     ///
-    /// A generated ID that is older than the ID window fails with [`UnknownOutcome::TooOld`]. So does
-    /// a chosen ID that is cancelled, because it does not show its age: use [`Self::cancel_since`].
+    /// A chosen ID needs the first send and the time to keep that its batch was sent with. An ID that
+    /// is no longer remembered fails with [`UnknownOutcome::TooOld`].
     pub async fn cancel(&self, id: RequestId) -> Result<FinalOutcome, Error> {
-        self.cancel_aged(id, || None).await
-    }
-
-    /// Like [`Self::cancel`], for a chosen ID, which stays cancelled for its time to keep. That must be
-    /// the time that the batch was sent with. It fails with [`UnknownOutcome::TooOld`] only if that time
-    /// ends within 10 s or has ended, counted from `first_sent`, and the ID is then still cancelled.
-    pub async fn cancel_since(
-        &self,
-        id: RequestId,
-        first_sent: SystemTime,
-    ) -> Result<FinalOutcome, Error> {
-        let sent = Timestamp(0) + first_sent.duration_since(UNIX_EPOCH).unwrap_or_default();
-        self.cancel_aged(id, || Some(RequestId::age_by_another_clock(sent, wall_time()))).await
-    }
-
-    /// The ID may be forgotten while the call is on its way, so its age is taken afterwards.
-    pub(crate) async fn cancel_aged(
-        &self,
-        id: RequestId,
-        age: impl FnOnce() -> Option<Duration>,
-    ) -> Result<FinalOutcome, Error> {
-        match self.call(Request::Cancel(id.clone()), self.timeout).await {
-            Response::Final(Err(abort)) if id.may_hide_a_commit(&abort, age()) => {
-                Err(UnknownOutcome::TooOld.into())
-            }
+        match self.call(Request::Cancel(id), self.timeout).await {
             Response::Final(outcome) => Ok(outcome),
             other => Err(Error::from_unexpected(other)),
         }

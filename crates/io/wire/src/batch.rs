@@ -22,7 +22,6 @@ impl From<Batch> for pb::Batch {
             events: each(batch.events),
             offset_commits: each(batch.offset_commits),
             traceparent: batch.traceparent.unwrap_or_default().into(),
-            first_sent_ms: batch.first_sent.map(|it| it.0),
             checks_offsets: batch.checks_offsets,
         }
     }
@@ -41,10 +40,6 @@ impl TryFrom<pb::Batch> for Batch {
             events: try_each(batch.events)?,
             offset_commits: each(batch.offset_commits),
             traceparent: None,
-            first_sent: batch.first_sent_ms.map(Timestamp),
-            only_replays: false,
-            date_max: None,
-            clock_origin: None,
             checks_offsets: batch.checks_offsets,
             bundle: None,
         }
@@ -59,8 +54,14 @@ impl From<RequestId> for pb::RequestId {
                 high: (id >> 64) as u64,
                 low: id as u64,
             }),
-            RequestId::Chosen { name, routing_key, keep } => {
-                request_id::Kind::Chosen(pb::ChosenId { name, routing_key, keep_ms: millis(keep) })
+            RequestId::Chosen { name, routing_key, first_sent, keep } => {
+                request_id::Kind::Chosen(pb::ChosenId {
+                    name,
+                    routing_key,
+                    keep_ms: millis(keep),
+                    first_sent_ms: first_sent.map(|it| it.0),
+                    undated: first_sent.is_none(),
+                })
             }
         };
         Self { kind: Some(kind) }
@@ -75,9 +76,20 @@ impl TryFrom<pb::RequestId> for RequestId {
             request_id::Kind::Generated(pb::GeneratedId { high, low }) => {
                 Self::Generated(GeneratedId(u128::from(high) << 64 | u128::from(low)))
             }
-            request_id::Kind::Chosen(pb::ChosenId { name, routing_key, keep_ms }) => {
-                Self::Chosen { name, routing_key, keep: Duration::from_millis(keep_ms) }
+            request_id::Kind::Chosen(id) if id.first_sent_ms.is_some() == id.undated => {
+                return Err(Invalid::Malformed(
+                    "a chosen ID needs `first_sent_ms`, the time of its batch's first send, which every \
+                     retry repeats. Or set `undated` in its place: a retry after `keep_ms` is then \
+                     applied again"
+                        .into(),
+                ));
             }
+            request_id::Kind::Chosen(id) => Self::Chosen {
+                name: id.name,
+                routing_key: id.routing_key,
+                first_sent: id.first_sent_ms.map(Timestamp),
+                keep: Duration::from_millis(id.keep_ms),
+            },
         })
     }
 }

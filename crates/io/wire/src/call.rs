@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_model::{
-    CopyDate, Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits,
+    Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits,
 };
 
 use crate::field::{required, short_millis};
@@ -29,24 +29,12 @@ pub struct CallOptions {
     /// For a direct get: the leader may respond with [`Response::Unconfirmed`], which the client
     /// will confirm.
     pub unconfirmed: bool,
-    /// For a direct batch with a chosen ID: when the first copy that may have run was sent.
-    pub date: Option<CopyDate>,
-    /// For an inspection or a cancellation: the caller applies [`RequestId::may_hide_a_commit`]
-    /// itself. Otherwise the node does, with no age.
-    pub checks_id_age: bool,
 }
 
 impl CallOptions {
     /// For a plain request, which any node takes and forwards.
     pub const fn new(timeout: Duration) -> Self {
-        Self {
-            timeout,
-            direct: false,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        }
+        Self { timeout, direct: false, coordinator: None, unconfirmed: false }
     }
 }
 
@@ -98,35 +86,26 @@ pub struct CallResponse {
 
 impl From<CallOptions> for pb::CallOptions {
     fn from(options: CallOptions) -> Self {
-        let CallOptions { timeout, direct, coordinator, unconfirmed, date, checks_id_age } =
-            options;
+        let CallOptions { timeout, direct, coordinator, unconfirmed } = options;
         Self {
             timeout_ms: short_millis(timeout).max(1),
             direct,
             coordinator: coordinator.map(|it| it.0),
             unconfirmed,
-            date_ms: date.map(|it| it.0),
-            checks_id_age,
         }
     }
 }
 
 impl From<Option<pb::CallOptions>> for CallOptions {
     fn from(options: Option<pb::CallOptions>) -> Self {
-        let pb::CallOptions {
-            timeout_ms,
-            direct,
-            coordinator,
-            unconfirmed,
-            date_ms,
-            checks_id_age,
-        } = options.unwrap_or_default();
+        let pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed } =
+            options.unwrap_or_default();
         let timeout = match timeout_ms {
             0 => DEFAULT_TIMEOUT,
             _ => Duration::from_millis(timeout_ms.into()).min(limits::TIMEOUT),
         };
-        let (coordinator, date) = (coordinator.map(PartitionId), date_ms.map(CopyDate));
-        Self { timeout, direct, coordinator, unconfirmed, date, checks_id_age }
+        let coordinator = coordinator.map(PartitionId);
+        Self { timeout, direct, coordinator, unconfirmed }
     }
 }
 

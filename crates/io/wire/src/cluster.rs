@@ -9,7 +9,7 @@ use kore_control::{
     NodeCapacity, ReplicaReport, StreamChange,
 };
 use kore_model::{
-    Bottleneck, ClockState, ClockStatus, CopyDate, Invalid, Layout, LogIndex, NodeId, PartitionId,
+    Bottleneck, ClockState, ClockStatus, Invalid, Layout, LogIndex, NodeId, PartitionId,
     RecoveryStatus, Slowness, StreamId, Term, Timestamp, limits,
 };
 use prost::Message;
@@ -42,8 +42,6 @@ pub struct ClusterDescription {
     pub leaders: Vec<Leadership>,
     /// Cluster time, once the node knows it.
     pub time: Option<Timestamp>,
-    /// The date for a copy that is sent now, once the node knows it.
-    pub date: Option<CopyDate>,
 }
 
 /// The leader of one Raft group, as a node knows it.
@@ -361,7 +359,7 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
 
 impl ClusterDescription {
     pub fn encode(self, layout: Layout) -> pb::ClusterDescription {
-        let Self { cluster, node, map, leaders, time, date } = self;
+        let Self { cluster, node, map, leaders, time } = self;
         let map = map.as_deref().map(Into::into);
         pb::ClusterDescription {
             cluster: cluster.0,
@@ -369,7 +367,6 @@ impl ClusterDescription {
             map,
             leaders: Leadership::encode_all(leaders, layout),
             time_ms: time.map(|time| time.0),
-            date_ms: date.map(|date| date.0),
         }
     }
 }
@@ -384,7 +381,6 @@ impl TryFrom<pb::ClusterDescription> for ClusterDescription {
             map: description.map.map(ClusterMap::try_from).transpose()?.map(Arc::new),
             leaders: Leadership::decode_all(description.leaders),
             time: description.time_ms.map(Timestamp),
-            date: description.date_ms.map(CopyDate),
         })
     }
 }

@@ -25,8 +25,6 @@ pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<
             .varint(2, options.direct)
             .each(options.coordinator, |it, id| it.varint(3, id))
             .varint(4, options.unconfirmed)
-            .each(options.date_ms, |it, date| it.varint(5, date))
-            .each(options.checks_id_age.then_some(true), |it, checks| it.varint(6, checks))
     });
     match request {
         Request::Batch(batch) => call.message(3, |it| it.batch(batch)),
@@ -112,11 +110,6 @@ impl FieldWriter<'_> {
             events,
             offset_commits,
             traceparent,
-            // The client has judged it, by the clock that gave it.
-            first_sent: _,
-            only_replays: _,
-            date_max: _,
-            clock_origin: _,
             checks_offsets,
             bundle: _,
         }: &Batch,
@@ -139,10 +132,12 @@ impl FieldWriter<'_> {
             RequestId::Generated(GeneratedId(id)) => {
                 self.message(1, |it| it.fixed(1, (id >> 64) as u64).fixed(2, *id as u64))
             }
-            RequestId::Chosen { name, routing_key, keep } => self.message(2, |it| {
+            RequestId::Chosen { name, routing_key, first_sent, keep } => self.message(2, |it| {
                 it.bytes(1, name)
                     .varint(2, millis(*keep))
                     .each(routing_key, |it, key| it.bytes(3, key))
+                    .each(first_sent, |it, time| it.varint(4, time.0))
+                    .each(first_sent.is_none().then_some(true), |it, undated| it.varint(5, undated))
             }),
         }
     }

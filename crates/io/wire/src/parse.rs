@@ -29,16 +29,8 @@ pub fn call(whole: &Bytes) -> Option<Call> {
     let options = call.message(2, |it| {
         let (timeout_ms, direct) = (it.number(1) as u32, it.number(2) != 0);
         let coordinator = it.varint(3).map(|it| it as u32);
-        let (unconfirmed, date_ms) = (it.number(4) != 0, it.varint(5));
-        let checks_id_age = it.number(6) != 0;
-        Some(pb::CallOptions {
-            timeout_ms,
-            direct,
-            coordinator,
-            unconfirmed,
-            date_ms,
-            checks_id_age,
-        })
+        let unconfirmed = it.number(4) != 0;
+        Some(pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed })
     });
     let request = (call.message(3, FieldReader::batch).map(Request::Batch))
         .or_else(|| call.message(4, FieldReader::key).map(Request::Get))
@@ -57,10 +49,6 @@ impl FieldReader<'_> {
             events: self.list(6, Self::append),
             offset_commits: Vec::new(),
             traceparent: None,
-            first_sent: None,
-            only_replays: false,
-            date_max: None,
-            clock_origin: None,
             checks_offsets: false,
             bundle: None,
         };
@@ -80,7 +68,14 @@ impl FieldReader<'_> {
             self.message(2, |it| {
                 let name = it.bytes(1).unwrap_or_default();
                 let keep = Duration::from_millis(it.number(2));
-                Some(RequestId::Chosen { name, keep, routing_key: it.bytes(3) })
+                let (routing_key, first_sent) =
+                    (it.bytes(3), it.varint(4).map(kore_model::Timestamp));
+                (first_sent.is_none() == (it.number(5) != 0)).then_some(RequestId::Chosen {
+                    name,
+                    routing_key,
+                    first_sent,
+                    keep,
+                })
             })
         })
     }
@@ -234,8 +229,6 @@ mod tests {
                     direct: true,
                     coordinator: None,
                     unconfirmed: false,
-                    date: Some(kore_model::CopyDate(7)),
-                    checks_id_age: false,
                 },
                 vec![],
             );

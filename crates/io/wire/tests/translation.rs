@@ -19,8 +19,6 @@ const OPTIONS: CallOptions = CallOptions {
     direct: true,
     coordinator: None,
     unconfirmed: false,
-    date: Some(kore_model::CopyDate(7)),
-    checks_id_age: false,
 };
 
 fn encode<M: Message + From<T>, T>(value: T) -> Vec<u8> {
@@ -66,9 +64,10 @@ fn calls() -> Vec<Call> {
     batch.home = Some(PartitionId(0));
     let generated =
         RequestId::Generated(GeneratedId::new(Timestamp(1 << 40), PartitionId(9), u64::MAX));
-    let chosen = RequestId::chosen("x".into(), Duration::from_secs(1));
+    let chosen = RequestId::chosen("x".into(), Timestamp(7), Duration::from_secs(1));
     let (name, routing_key) = ("x".into(), Some("merchant".into()));
-    let routed = RequestId::Chosen { name, routing_key, keep: Duration::from_secs(1) };
+    let routed =
+        RequestId::Chosen { name, routing_key, first_sent: None, keep: Duration::from_secs(1) };
     let advance = PartitionCommit {
         partition,
         generation: Generation(2),
@@ -231,7 +230,6 @@ fn description() -> ClusterDescription {
         map: Some(Arc::new(map)),
         leaders,
         time: Some(Timestamp(7)),
-        date: Some(kore_model::CopyDate(8)),
     }
 }
 

@@ -221,17 +221,7 @@ impl Clients {
             }
             Route::Node { node, direct, coordinator } => {
                 let response = self.nodes[node]
-                    .call(
-                        request,
-                        CallOptions {
-                            timeout,
-                            direct,
-                            coordinator,
-                            unconfirmed: false,
-                            date: None,
-                            checks_id_age: false,
-                        },
-                    )
+                    .call(request, CallOptions { timeout, direct, coordinator, unconfirmed: false })
                     .await;
                 (format_smolstr!("{}/node{}", self.name, node + 1), response)
             }

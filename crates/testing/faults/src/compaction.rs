@@ -142,7 +142,11 @@ impl Test {
                 let value = event.value.clone().filter(|_| rng.random_bool(0.6));
                 batch = batch.append(COMPACTED, Event { value, ..event });
             }
-            let batch = batch.with_id(RequestId::chosen(name.into(), Duration::from_secs(300)));
+            let batch = batch.with_id(RequestId::chosen(
+                name.into(),
+                std::time::SystemTime::now(),
+                Duration::from_secs(300),
+            ));
             let commit = || async { Ok(self.client.commit(batch.clone()).await?) };
             let receipt = wait::until("a batch commits", commit).await?;
             for (append, placed) in batch.events.into_iter().zip(&receipt.events) {

@@ -39,7 +39,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let layout = rig.map.layout();
         let (cluster, node, map) = (rig.map.cluster, rig.map.last_founder, Some(rig.map));
         let description =
-            ClusterDescription { cluster, node, map, leaders: Vec::new(), time: None, date: None };
+            ClusterDescription { cluster, node, map, leaders: Vec::new(), time: None };
         seeds.push(description.encode(layout).encode_to_vec());
         let answer = |response| {
             pb::CallResponse::from(CallResponse { correlation_id: 1, generated_id: None, response })

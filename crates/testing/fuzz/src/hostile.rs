@@ -197,7 +197,10 @@ impl Hostile<'_> {
     fn id(&mut self, now: Timestamp) -> Result<RequestId> {
         let window = ID_WINDOW.as_millis() as u64;
         let created = match self.choice(16)? {
-            0..4 => return Ok(RequestId::chosen(self.key()?.bytes, self.span()?)),
+            0..2 => return Ok(RequestId::undated(self.key()?.bytes, self.span()?)),
+            2..4 => {
+                return Ok(RequestId::chosen(self.key()?.bytes, now + self.span()?, self.span()?));
+            }
             4 => return Ok(RequestId::Generated(GeneratedId(self.0.arbitrary()?))),
             5 => now.0 - window,
             6 => now.0 + window,

@@ -42,8 +42,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
         direct: false,
         coordinator: None,
         unconfirmed: false,
-        date: None,
-        checks_id_age: false,
     };
     let fetch = Fetch::new(STREAM, StreamPartition(1), Start::Offset(Offset(7)));
     let (stream, from) = (STREAM.into(), vec![fetch.from]);

@@ -27,11 +27,6 @@ pub enum Op {
         batch: Batch,
         reader: Option<String>,
     },
-    Retry {
-        batch: Batch,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        first_sent_ms: Option<u64>,
-    },
     Tail {
         reader: String,
         stream: String,
@@ -88,8 +83,6 @@ pub enum Op {
     },
     Cancel {
         id: Id,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        first_sent_ms: Option<u64>,
     },
     Scan {
         table: String,
@@ -165,8 +158,16 @@ pub struct Batch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Id {
-    Generated { generated: String },
-    Chosen { chosen: String, keep_ms: u64 },
+    Generated {
+        generated: String,
+    },
+    Chosen {
+        chosen: String,
+        keep_ms: u64,
+        /// Without it, the ID is undated.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        first_sent_ms: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

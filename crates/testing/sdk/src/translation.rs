@@ -39,9 +39,12 @@ impl TryFrom<Id> for model::RequestId {
     fn try_from(id: Id) -> Result<Self, model::Invalid> {
         Ok(match id {
             Id::Generated { generated } => Self::Generated(generated.parse()?),
-            Id::Chosen { chosen, keep_ms } => {
-                Self::chosen(chosen.into(), Duration::from_millis(keep_ms))
-            }
+            Id::Chosen { chosen, keep_ms, first_sent_ms } => Self::Chosen {
+                name: chosen.into(),
+                routing_key: None,
+                first_sent: first_sent_ms.map(model::Timestamp),
+                keep: Duration::from_millis(keep_ms),
+            },
         })
     }
 }

@@ -152,8 +152,7 @@ fn description() -> Value {
     let leaders =
         vec![pb::Leadership { partition: Some(0), leader: Some(2), term: 4, is_repeat: false }];
     let (map, time_ms) = (Some(map()), Some(TIME.0));
-    let description =
-        pb::ClusterDescription { cluster: CLUSTER, node: 1, map, leaders, time_ms, date_ms: None };
+    let description = pb::ClusterDescription { cluster: CLUSTER, node: 1, map, leaders, time_ms };
     let response = Some(pb::call_response::Response::Description(description.into()));
     let response = pb::CallResponse { correlation_id: 1, response, ..Default::default() };
     json!({"frame": frame(|out| framed::put_message(&response, out))})
@@ -179,7 +178,7 @@ fn batches() -> Value {
             "events": [{"stream": "payments", "key": "merchant-0", "value": "paid", "headers": headers}],
         }),
         json!({
-            "id": {"chosen": "refund/7", "keep_ms": 3_600_000},
+            "id": {"chosen": "refund/7", "keep_ms": 3_600_000, "first_sent_ms": 1_800_000_000_000_u64},
             "reads": [key("order/7")],
             "writes": [
                 {"kind": "add", "key": routed, "delta": -5, "floor": 0},
@@ -199,14 +198,7 @@ fn batches() -> Value {
         let batch: messages::Batch = serde_json::from_value(json.clone()).unwrap();
         let batch = batch.try_into().unwrap();
         let (home, timeout) = (catalog.home(&batch).unwrap(), Duration::from_millis(4500));
-        let options = CallOptions {
-            timeout,
-            direct: true,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: false,
-        };
+        let options = CallOptions { timeout, direct: true, coordinator: None, unconfirmed: false };
         let call = Call { correlation_id: 1, options, request: Request::Batch(batch) };
         json!({"batch": json, "home": home.0, "frame": frame(|out| framed::put_message(&pb::Call::from(call), out))})
     };

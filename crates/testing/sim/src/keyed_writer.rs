@@ -45,7 +45,7 @@ impl KeyedWriter {
             return;
         }
         let id = world.history.next_id();
-        let mut batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER));
+        let mut batch = Batch::new().with_id(RequestId::undated(id.label(0), FOR_EVER));
         for part in 0..self.rng.within(1..=4) {
             let mut event = Event::new(self.rng.within(0..self.keys).to_string(), id.label(part));
             if self.rng.percent(40) {

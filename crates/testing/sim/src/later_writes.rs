@@ -20,7 +20,7 @@ impl LaterWrites {
         for _ in 0..count {
             let label = world.history.next_id().label(0);
             let key = Key::new(TABLE, [b"later/", &label[..]].concat());
-            let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+            let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
             let batch =
                 batch.put(key.clone(), "v").append(STREAM, Event::new(label.clone(), label));
             match world.call(Request::Batch(batch), Duration::from_millis(500))? {

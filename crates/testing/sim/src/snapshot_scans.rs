@@ -152,7 +152,7 @@ impl SnapshotScans {
         let bank = self.rng.within(0..self.banks.len());
         let (id, batch) = self.banks[bank].draw(world.now(), self.rng.inner());
         let batch =
-            batch.with_id(RequestId::chosen(format!("transfer {bank} {id:?}").into(), ID_KEEP));
+            batch.with_id(RequestId::undated(format!("transfer {bank} {id:?}").into(), ID_KEEP));
         self.send(Request::Batch(batch), Purpose::Transfer(bank, id), world.now(), world);
         let gap = if is_dense { 50..20_000 } else { 1000..60_000 };
         self.next_transfer = world.now() + self.rng.micros(gap);

@@ -51,7 +51,7 @@ impl Tiering {
             return;
         }
         let id = world.history.next_id();
-        let batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER));
+        let batch = Batch::new().with_id(RequestId::undated(id.label(0), FOR_EVER));
         let events = (0..self.rng.within(1..=6))
             .map(|part| Event::new(format!("{part:060}"), id.label(part)));
         let batch = events.fold(batch, |batch, event| batch.append(EXPIRING_STREAM, event));

@@ -37,7 +37,12 @@ impl Timers {
         let response = world.alter_cluster(create, CALL_TIMEOUT)?;
         require!(matches!(response, Response::Changed { .. }), "no change stream: {response:?}");
         let partitions = world.cluster.map().settings.partitions;
-        let workload = Workload::new(TABLE.into(), STREAM.into(), partitions);
+        let workload = Workload::new(
+            TABLE.into(),
+            STREAM.into(),
+            partitions,
+            crate::wall_clock(crate::Time::ZERO),
+        );
         Ok(Self { rng: SimRng::new(seed.rotate_left(48) ^ 3), workload, next: Time::ZERO })
     }
 
@@ -120,7 +125,6 @@ impl Timers {
         for &host in &hosts {
             world.send_timer_call(host, call, request, self.rng.millis(20..3000));
         }
-        hosts.iter().skip(1).for_each(|_| self.workload.history.copied(call));
     }
 
     fn read_table(&mut self, world: &mut World) -> Judgement<Vec<ScannedRow>> {

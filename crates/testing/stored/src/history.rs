@@ -279,7 +279,8 @@ impl History {
             "batch --request-id {era}-failed --keep {LONG} --if-absent orders {era}/2 {parts}"
         );
         self.shell.run(&committed)?;
-        for line in [&aborted, &format!("batch cancel {era}-cancelled --keep {LONG}")] {
+        let date = if self.version()? >= 8 { crate::report::FIRST_SENT } else { "" };
+        for line in [&aborted, &format!("batch cancel {era}-cancelled --keep {LONG} {date}")] {
             let printed = self.shell.try_run(line)?;
             ensure!(
                 printed.code == ABORTED || printed.is_cancelled(),

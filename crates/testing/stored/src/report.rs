@@ -53,7 +53,13 @@ impl Report {
     }
 
     fn compare(&self, shell: &Shell, late_max: Duration) -> Result<()> {
-        for (command, old) in &self.commands {
+        // A retry that gives its first send must find the outcome that was stored without one.
+        let dated = self.commands.iter().filter_map(|(command, old)| {
+            let rest = command.strip_prefix("batch --request-id")?;
+            Some((format!("batch {FIRST_SENT} --request-id{rest}"), old))
+        });
+        for (command, old) in self.commands.iter().map(|(it, old)| (it.clone(), old)).chain(dated) {
+            let command = &command;
             let ask = if old.code == NOT_ATTEMPTED { Shell::try_run } else { Shell::insist };
             let (old, new) =
                 (essence(command, old.clone()), essence(command, ask(shell, command)?));
@@ -74,6 +80,9 @@ impl Report {
         Ok(())
     }
 }
+
+/// It is before any fixture was made, and within the decades for which they keep their IDs.
+pub(crate) const FIRST_SENT: &str = "--first-sent 2025-01-01T00:00:00Z";
 
 fn is_cancellation(command: &str, printed: &Printed) -> bool {
     command.starts_with("batch inspect")

@@ -87,6 +87,13 @@ impl Shell {
         drop(feed);
         let timeout = format!("--timeout={}ms", self.timeout.as_millis());
         let output = self.command(line).stdin(stdin).args(["--json", &timeout]).output()?;
+        // Since 0.3.0 a chosen ID needs a flag that earlier releases do not know.
+        if output.status.code() == Some(USAGE)
+            && line.starts_with("batch inspect")
+            && !line.contains("--keep")
+        {
+            return self.try_run(&format!("{line} --keep 1h"));
+        }
         let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
         let mut lines = lines.collect::<Result<Vec<Value>, _>>()?;
         if lines.is_empty() && !output.status.success() {

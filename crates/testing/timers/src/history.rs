@@ -43,18 +43,9 @@ impl History {
         &self.calls[call.0].request
     }
 
-    /// Records that the driver has given the call to one more node.
-    pub fn copied(&mut self, call: CallId) {
-        let Call { request, short_id, sent, .. } = &self.calls[call.0];
-        if let (Request::Batch(_), Some(number)) = (request, *short_id) {
-            self.short_ids[number].sent.push(*sent);
-        }
-    }
-
     pub(crate) fn begin_short(&mut self, request: Request, number: usize, now: Duration) -> CallId {
         let call = self.begin(request, None, now);
         self.calls[call.0].short_id = Some(number);
-        self.copied(call);
         call
     }
 
@@ -77,14 +68,21 @@ impl History {
     ) -> Option<usize> {
         let call = &mut self.calls[call.0];
         call.answers.push(response.clone());
-        let mut short_id = call.short_id.map(|number| &mut self.short_ids[number]);
-        short_id.iter_mut().for_each(|it| it.answered(&response, now));
+        if let Some(short_id) = call.short_id.map(|number| &mut self.short_ids[number]) {
+            short_id.answered(&response);
+            short_id.is_settled |= matches!(
+                (&call.request, &response),
+                (
+                    Request::Cancel(_),
+                    Response::Final(_)
+                        | Response::Replayed(_)
+                        | Response::Unknown(kore_model::UnknownOutcome::TooOld)
+                )
+            );
+        }
         let (Response::Final(outcome) | Response::Replayed(outcome)) = response else {
             return None;
         };
-        if let (Request::Cancel(_), Some(short_id)) = (&call.request, short_id) {
-            short_id.is_settled = true;
-        }
         let number = call.batch.filter(|&number| self.batches[number].outcome.is_none())?;
         let (_, outcome) = self.batches[number].outcome.insert((now, outcome));
         outcome.is_ok().then_some(number)

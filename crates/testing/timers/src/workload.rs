@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{
     Add, Batch, Catalog, Expect, Key, Mutation, Name, PartitionId, Request, RequestId, Response,
-    Scan, StreamPartition, Write,
+    Scan, StreamPartition, Timestamp, Write,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -31,15 +31,25 @@ pub struct Workload {
     table: Name,
     stream: Name,
     catalog: Catalog,
+    /// The wall clock at the driver's time zero.
+    began: Timestamp,
     timers: VecDeque<Key>,
     /// Where the scan of each prefix has got to on each partition.
     cursors: BTreeMap<(PartitionId, Bytes), Bytes>,
 }
 
 impl Workload {
-    pub fn new(table: Name, stream: Name, partitions: u32) -> Self {
+    pub fn new(table: Name, stream: Name, partitions: u32, began: Timestamp) -> Self {
         let (history, catalog) = (History::default(), Catalog::new(partitions));
-        Self { history, table, stream, catalog, timers: VecDeque::new(), cursors: BTreeMap::new() }
+        Self {
+            history,
+            table,
+            stream,
+            catalog,
+            began,
+            timers: VecDeque::new(),
+            cursors: BTreeMap::new(),
+        }
     }
 
     /// Draws a request, which the driver must send now.
@@ -68,7 +78,8 @@ impl Workload {
 
     fn send(&mut self, batch: Batch, now: Duration) -> CallId {
         let number = self.history.batches.len();
-        let id = RequestId::chosen(format!("{}/{number}", self.table).into(), KEEP);
+        let id =
+            RequestId::chosen(format!("{}/{number}", self.table).into(), self.began + now, KEEP);
         self.history.batches.push(SentBatch { batch: batch.with_id(id), sent: now, outcome: None });
         self.ask(number, now, Request::Batch)
     }
@@ -78,7 +89,7 @@ impl Workload {
         let ids = &mut self.history.short_ids;
         if ids.is_empty() || rng.random_ratio(1, 3) {
             let keep = *SHORT_KEEPS.choose(rng).expect("there are some");
-            ids.push(ShortId::new(self.table.clone(), ids.len(), keep));
+            ids.push(ShortId::new(self.table.clone(), ids.len(), self.began + now, keep));
         }
         let among = ids.len().min(1 << rng.random_range(0..5));
         let number = ids.len() - rng.random_range(1..=among);

@@ -19,7 +19,8 @@ type Key struct {
 
 type RequestID struct {
 	Generated, Chosen string
-	KeepMs            int64 `json:"keep_ms"`
+	KeepMs            int64  `json:"keep_ms"`
+	FirstSentMs       *int64 `json:"first_sent_ms"`
 }
 
 type Batch struct {
@@ -56,8 +57,11 @@ func (id *RequestID) Build() kore.RequestID {
 	if id == nil {
 		return kore.RequestID{}
 	}
+	if id.FirstSentMs != nil {
+		return kore.ChosenID(id.Chosen, time.UnixMilli(*id.FirstSentMs), Millis(id.KeepMs))
+	}
 	if id.Generated == "" {
-		return kore.ChosenID(id.Chosen, Millis(id.KeepMs))
+		return kore.UndatedID(id.Chosen, Millis(id.KeepMs))
 	}
 	generated, err := kore.ParseGeneratedID(id.Generated)
 	if err != nil {

@@ -21,7 +21,6 @@ type request struct {
 	Op               string
 	Key              contract.Key
 	ID               *contract.RequestID
-	FirstSentMs      *int64 `json:"first_sent_ms"`
 	Prefix           string
 	From, To, Cursor string
 	Limit            int
@@ -57,7 +56,6 @@ type reader interface {
 type driver struct {
 	client  *kore.Client
 	readers sync.Map
-	kept    sync.Map
 }
 
 var outputMu sync.Mutex
@@ -114,19 +112,9 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 			return contract.ReceiptObject(open.(*kore.Consumer).Commit(ctx, r.Batch.Build()))
 		}
 		return contract.ReceiptObject(d.client.Commit(ctx, r.Batch.Build()))
-	case "retry":
-		if r.FirstSentMs != nil {
-			id := r.Batch.ID.Build().WithFirstSent(time.UnixMilli(*r.FirstSentMs))
-			return contract.ReceiptObject(d.client.Commit(ctx, r.Batch.Build().WithID(id)))
-		}
-		batch, _ := d.kept.LoadOrStore(r.Batch.ID.Chosen, r.Batch.Build())
-		return contract.ReceiptObject(d.client.Commit(ctx, batch.(*kore.Batch)))
 	case "inspect":
 		return contract.ReceiptObject(d.client.Inspect(ctx, r.ID.Build()))
 	case "cancel":
-		if r.FirstSentMs != nil {
-			return contract.ReceiptObject(d.client.CancelSince(ctx, r.ID.Build(), time.UnixMilli(*r.FirstSentMs)))
-		}
 		return contract.ReceiptObject(d.client.Cancel(ctx, r.ID.Build()))
 	case "scan":
 		rows := []object{}
@@ -241,7 +229,7 @@ func (d *driver) process(ctx context.Context, r request) error {
 				panic("a crash")
 			}
 			if string(record.Value) == "named" {
-				batch.WithID(kore.ChosenID("named", 10*time.Minute))
+				batch.WithID(kore.UndatedID("named", 10*time.Minute))
 			}
 			if string(record.Value) == "wrapped" {
 				d.client.Commit(ctx, kore.NewBatch().Add(kore.Key{Table: r.Table, Name: "calls"}, 1))

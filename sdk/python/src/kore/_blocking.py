@@ -8,7 +8,6 @@ import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
-from datetime import datetime
 from typing import Self, TypeAlias
 
 from ._batch import Batch, Headers
@@ -87,8 +86,8 @@ class Client:
     def inspect(self, id: RequestId) -> Receipt:
         return self._loop.run(self._client.inspect(id))
 
-    def cancel(self, id: RequestId, *, first_sent: datetime | None = None) -> Receipt:
-        return self._loop.run(self._client.cancel(id, first_sent=first_sent))
+    def cancel(self, id: RequestId) -> Receipt:
+        return self._loop.run(self._client.cancel(id))
 
     def get(self, key: Key) -> Row | None:
         return self._loop.run(self._client.get(key))

@@ -17,7 +17,7 @@ from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, 
 from ._pipeline import Attempt, Pipeline
 from ._repeats import RepeatPacer
 from ._router import Router, group_of
-from ._values import ChosenId, RequestId, to_seconds
+from ._values import RequestId, to_seconds
 from ._waiting import RetryBudget, backoff
 from .v1.batch_pb2 import Unit
 from .v1.call_pb2 import Call, CallResponse
@@ -28,21 +28,7 @@ Route = Callable[[ClusterMap], int]
 # How many retries after a leader change have no backoff. A batch can meet two leadership transfers in a
 # row: its home's and another partition's.
 _IMMEDIATE_RETRIES = 2
-# How late a copy may arrive, in seconds. It is TCP's maximum segment lifetime.
-COPY_DELAY = 120
 _MISSING_NAMES = (Reason.UNKNOWN_TABLE, Reason.UNKNOWN_STREAM)
-_DATE_REFUSED = "the copy's date was refused"
-
-
-def later_date_ms(first: int, now: int, keep: float) -> int:
-    """The date for a later copy of a call, whose first copy that may have run had the date `first`.
-
-    It trails `now`, so that the copy is not too old. But it stops where the copy could outlive the ID.
-    It is odd if it has moved on from `first`, and even otherwise.
-    """
-    first &= ~1
-    date = min(now - COPY_DELAY * 1000 // 2, first + int(max(keep - COPY_DELAY, 0) * 1000))
-    return (date - 1) | 1 if date > first else first
 
 
 class Caller:
@@ -86,10 +72,6 @@ class _Call:
         self.caller, self.router = caller, caller.router
         self.request, self.route, self.id, self.hold = request, route, id, hold
         self.kind = request.WhichOneof("request")
-        # A request that has a date of its own only asks for a replay.
-        self.is_dated = self.kind == "batch" and isinstance(id, ChosenId) and not request.options.HasField("date_ms")
-        # The date of the first copy that may have run, or else of the last.
-        self.date_ms = 0
         self.began = monotonic()
         self.deadline = self.began + limit
         # A later retry would probably be cut short, and turn "not attempted" into "unknown".
@@ -164,17 +146,6 @@ class _Call:
         if self.kind in ("group", "alter_cluster"):
             options = getattr(self.request, self.kind).options
             options.timeout_ms, options.direct = timeout_ms, True
-        date_ms = None
-        if self.is_dated and isinstance(self.id, ChosenId):
-            now_ms = self.router.clock.date_ms()
-            # No copy of a retry may outlive the ID, however long it waits.
-            if sent := self.id._sent():
-                overdue = sent.age_max() - max(to_seconds(self.id.keep) - COPY_DELAY, 0)
-                now_ms -= int(min(max(overdue * 1000, 0), now_ms))
-            # A copy that had no date cannot have run.
-            if not self.unknown or not self.date_ms:
-                self.date_ms = now_ms
-            date_ms = later_date_ms(self.date_ms, now_ms, to_seconds(self.id.keep))
         body = self.request.SerializeToString()
         # The node would close the connection, which other calls share. The margin is for the options.
         if len(body) > FRAME_BYTES_MAX - 64:
@@ -183,7 +154,7 @@ class _Call:
         if pipeline.is_full():
             return NotAttemptedError(Reason.BUSY, "the connection is stalled", retryable=True)
         attempt = Attempt(group, now + self.hold, self.deadline, self.router.loop.create_future())
-        correlation_id = pipeline.send(attempt, now, timeout_ms, body, date_ms)
+        correlation_id = pipeline.send(attempt, now, timeout_ms, body)
         self.router.has_work.notify()
         try:
             return await attempt.result
@@ -196,12 +167,7 @@ class _Call:
         if kind == "not_attempted":
             refusal = response.not_attempted
         elif kind == "unknown" or kind is None:
-            reason = unknown_reason(response.unknown)
-            if self.is_dated and reason is Reason.TOO_OLD:
-                # Only this copy was refused, for its date. The next may have a better one.
-                self.router.request(sender)
-                return NotAttemptedError(Reason.UNAVAILABLE, _DATE_REFUSED, retryable=True)
-            return reason
+            return unknown_reason(response.unknown)
         elif kind == "group" and response.group.HasField("error"):
             case = response.group.error.WhichOneof("reason")
             if case in (None, "unknown_outcome"):
@@ -224,9 +190,6 @@ class _Call:
         pause = 0.0
         if isinstance(failure, Reason):
             self.unknown, is_free = failure, failure is Reason.INTERRUPTED
-            # That copy may have started the ID's lifetime, and no other may outlive it.
-            if self.is_dated and isinstance(self.id, ChosenId):
-                self.deadline = min(self.deadline, self.began + to_seconds(self.id.keep) - COPY_DELAY)
             if failure is Reason.TOO_OLD:
                 self.router.request_refresh(CONTROL)
                 raise self._give_up()
@@ -237,14 +200,12 @@ class _Call:
             self.last_refusal, pause = failure, failure.retry_after
         # Following a leader change adds no load to an overloaded node, and nor does a stale map.
         is_stale_map = isinstance(failure, NotAttemptedError) and not failure.retryable
-        # A refused date is no sign of overload, and all of the client's calls share the date.
-        is_misdated = isinstance(failure, NotAttemptedError) and failure.detail == _DATE_REFUSED
         self.has_lost_leader |= is_free
         if not is_free or self.copies > _IMMEDIATE_RETRIES:
             pause += backoff(self.copies - 1)
         if monotonic() + pause >= self.retry_cutoff:
             raise self._give_up()
-        if not (self.has_lost_leader or is_stale_map or is_misdated or self.caller.budget.spend()):
+        if not (self.has_lost_leader or is_stale_map or self.caller.budget.spend()):
             raise self._give_up()
         if pause:
             await asyncio.sleep(pause)

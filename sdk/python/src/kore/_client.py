@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
-from datetime import datetime
 from time import monotonic
 from typing import NoReturn, Self
 
@@ -14,7 +13,6 @@ from ._codec import read_of, row_of
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
 from ._errors import KoreError, NotAttemptedError, Reason, check_process, is_outage, unexpected_response
-from ._first_send import FirstSend
 from ._monitor import Monitor
 from ._processor import AsyncHandler, Processor
 from ._requests import Requests
@@ -115,20 +113,16 @@ class AsyncClient:
         """Answers "did this batch commit?", and changes nothing.
 
         It returns the receipt, or raises `AbortedError`, or else `UnknownOutcomeError`: with `NO_OUTCOME` if a
-        copy may still arrive, with `TOO_OLD` if the ID may be forgotten, or with why the lookup failed.
+        copy may still arrive, with `TOO_OLD` if the ID is forgotten, or with why the lookup failed.
         """
         return await self._requests.look_up(id, cancel=False)
 
-    async def cancel(self, id: RequestId, *, first_sent: datetime | None = None) -> Receipt:
+    async def cancel(self, id: RequestId) -> Receipt:
         """Like `inspect`, but final: an ID with no outcome is aborted as `CANCELLED`, and can never commit.
 
-        A chosen ID does not show its age, so give `first_sent`, and the `keep` that the batch was sent with. If that
-        time has passed, or with no `first_sent`, the batch may have committed and been forgotten. The ID is still
-        cancelled, but the outcome is unknown, as `TOO_OLD`.
+        A chosen ID needs the `first_sent` and `keep` that its batch was sent with.
         """
-        return await self._requests.look_up(
-            id, cancel=True, first_sent=FirstSend.at(first_sent) if first_sent else None
-        )
+        return await self._requests.look_up(id, cancel=True)
 
     async def get(self, key: Key) -> Row | None:
         """Reads one key, linearizably. To read several at one instant, commit a batch of reads."""

@@ -19,7 +19,6 @@ class IdClock:
         self._cluster_ms: float | None = None
         self._at = 0.0
         self._wall_lead_ms = 0.0
-        self._date: tuple[int, float] | None = None
 
     def observe(self, cluster_ms: int, asked_at: float) -> None:
         self._cluster_ms, self._at = cluster_ms, time.monotonic()
@@ -31,16 +30,3 @@ class IdClock:
         if self._cluster_ms is None:
             return int(wall)
         return int(max(wall, self._cluster_ms + (time.monotonic() - self._at) * 1000))
-
-    def observe_date(self, date_ms: int) -> None:
-        self._date = date_ms, time.monotonic()
-
-    def date_ms(self) -> int:
-        """The date for a copy of a batch with a chosen ID. No wall clock counts for it.
-
-        Until a node has told us the date, it is one that is always too old.
-        """
-        if self._date is None:
-            return 0
-        date_ms, at = self._date
-        return date_ms + int((time.monotonic() - at) * 1000)

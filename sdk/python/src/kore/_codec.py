@@ -27,15 +27,13 @@ def frame(message: bytes) -> bytes:
     return len(message).to_bytes(4) + message
 
 
-def call_frame(correlation_id: int, timeout_ms: int, body: bytes, date_ms: int | None = None) -> bytes:
+def call_frame(correlation_id: int, timeout_ms: int, body: bytes) -> bytes:
     """`body` is a `Call` with only its request. Protobuf merges it with the fields before it."""
     head = Call()
     head.correlation_id = correlation_id
     options = head.options
     options.timeout_ms = timeout_ms
     options.direct = True
-    if date_ms is not None:
-        options.date_ms = date_ms
     return frame(head.SerializeToString() + body)
 
 
@@ -53,7 +51,10 @@ def set_id(message: batch_pb2.RequestId, id: RequestId) -> None:
         generated.high, generated.low = id.high, id.low
     else:
         name, routing_key = to_bytes(id.name), to_optional_bytes(id.routing_key)
-        message.chosen.CopyFrom(batch_pb2.ChosenId(name=name, keep_ms=to_millis(id.keep), routing_key=routing_key))
+        chosen = batch_pb2.ChosenId(name=name, keep_ms=to_millis(id.keep), routing_key=routing_key, undated=id.undated)
+        if id.first_sent is not None:
+            chosen.first_sent_ms = max(round(id.first_sent.timestamp() * 1000), 0)
+        message.chosen.CopyFrom(chosen)
 
 
 def row_of(row: outcome_pb2.Row) -> Row:

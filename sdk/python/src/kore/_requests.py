@@ -8,10 +8,9 @@ from collections.abc import Iterable
 from time import monotonic
 
 from ._batch import Batch
-from ._caller import COPY_DELAY, Caller
+from ._caller import Caller
 from ._codec import batch_call, receipt_of, set_id
 from ._errors import (
-    AbortedError,
     KoreError,
     NotAttemptedError,
     Reason,
@@ -19,8 +18,7 @@ from ._errors import (
     is_outage,
     unexpected_response,
 )
-from ._first_send import FirstSend
-from ._values import ChosenId, GeneratedId, Receipt, RequestId, to_seconds
+from ._values import ChosenId, GeneratedId, Receipt, RequestId
 from ._waiting import SILENCE_TIMEOUT
 from .v1 import batch_pb2
 from .v1.call_pb2 import Call
@@ -30,6 +28,8 @@ from .v1.stream_pb2 import StreamPartitionRef
 
 # The most parts and headers that a node decodes. More would close the connection.
 _ELEMENTS_MAX = 270_336
+# Half of an undated ID's shortest time to keep, so that no copy of a call finds the ID forgotten.
+_UNDATED_TIMEOUT_MAX = 300.0
 
 
 class Requests(Caller):
@@ -58,8 +58,8 @@ class Requests(Caller):
         changes = len(message.writes) + len(message.events)
         if elements + changes > _ELEMENTS_MAX:
             raise NotAttemptedError(Reason.TOO_LARGE, f"the batch has {elements + changes} parts and headers")
-        if isinstance(id, ChosenId):
-            return await self._commit_chosen(call, id, timeout or self.timeout)
+        if isinstance(id, ChosenId) and id.undated:
+            timeout = min(timeout or self.timeout, _UNDATED_TIMEOUT_MAX)
         if id is not None or not changes and offsets is None:
             return await self._commit(call, id, timeout)
         began = monotonic()
@@ -88,62 +88,18 @@ class Requests(Caller):
             raise
         return receipt_of(response, id, batch)
 
-    async def _commit_chosen(self, call: Call, id: ChosenId, timeout: float) -> Receipt:
-        began, earlier, keep = FirstSend(), id._sent(), to_seconds(id.keep)
-        try:
-            if earlier and (earlier.age() >= keep - min(timeout + COPY_DELAY, keep / 2) or earlier.may_be_past(keep)):
-                receipt = await self._answer_late_retry(call, id, earlier, timeout)
-            else:
-                receipt = await self._commit(call, id, timeout)
-        except (UnknownOutcomeError, asyncio.CancelledError):
-            id._unsettled[:] = [max([*id._unsettled, earlier or began], key=FirstSend.age)]
-            raise
-        except AbortedError as abort:
-            # The ID may have been forgotten, and aborted anew, while this retry was on its way.
-            if earlier and (abort.replayed or abort.reason is Reason.CANCELLED) and earlier.may_be_past(keep):
-                raise UnknownOutcomeError(Reason.TOO_OLD, id=id) from None
-            id._unsettled.clear()
-            raise
-        id._unsettled.clear()
-        return receipt
-
-    async def _answer_late_retry(self, call: Call, id: ChosenId, first_sent: FirstSend, timeout: float) -> Receipt:
-        """Cancels the ID in place of running the batch. It gives the first outcome if that is still known."""
-        deadline = monotonic() + timeout
-        try:
-            await self.look_up(id, cancel=True, first_sent=first_sent)
-        except AbortedError as abort:
-            if abort.reason is Reason.CANCELLED:
-                raise
-        # The outcome may be another batch's. A copy with this date checks that, and cannot run.
-        call.options.date_ms = 0
-        try:
-            return await self._commit(call, id, deadline - monotonic())
-        except AbortedError as abort:
-            if abort.reason is Reason.CANCELLED:
-                raise UnknownOutcomeError(Reason.TOO_OLD, id=id) from None
-            raise
-
-    async def look_up(self, id: RequestId, *, cancel: bool, first_sent: FirstSend | None = None) -> Receipt:
+    async def look_up(self, id: RequestId, *, cancel: bool) -> Receipt:
         """Never fails as not attempted, which a caller could take for the fate of the batch."""
         call = Call()
         set_id(call.cancel if cancel else call.inspect, id)
-        call.options.checks_id_age = True  # Protobuf merges this with the options of each copy.
         try:
             response = await self.call(call, lambda map: map.group_of_id(id))
         except NotAttemptedError as error:
             reason = Reason.TIMED_OUT if error.retryable else error.reason
-            raise UnknownOutcomeError(reason, f"the lookup failed as {error.reason}", id=id) from None
+            raise UnknownOutcomeError(reason, f"the lookup failed: {error}", id=id) from None
         except UnknownOutcomeError as error:
             error.id = id
             raise
-        if response.HasField("aborted") and isinstance(id, ChosenId):
-            if first_sent is None:
-                may_be_forgotten = response.aborted.HasField("cancelled")
-            else:
-                may_be_forgotten = first_sent.may_be_past(to_seconds(id.keep))
-            if may_be_forgotten:
-                raise UnknownOutcomeError(Reason.TOO_OLD, id=id)
         return receipt_of(response, id, None)
 
     async def end_offset(self, stream: str, partition: int) -> int:

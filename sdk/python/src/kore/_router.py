@@ -235,8 +235,6 @@ class Router:
             return
         if description.map.version > self.map.version:
             self._set_map(ClusterMap(description.map))
-        if description.HasField("date_ms"):
-            self.clock.observe_date(description.date_ms)
         if description.HasField("time_ms"):
             self.clock.observe(description.time_ms, asked_at)
         sender = description.node

@@ -9,8 +9,6 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from typing import ClassVar, Literal, NamedTuple, TypeAlias
 
-from ._first_send import FirstSend
-
 Data: TypeAlias = bytes | str
 """Text is sent as UTF-8. What comes back is always bytes."""
 
@@ -81,28 +79,29 @@ class GeneratedId:
 
 @dataclass(frozen=True)
 class ChosenId:
-    """An ID like an idempotency key, which the cluster forgets after `keep`.
+    """An ID like an idempotency key. It needs either `first_sent` or `undated`.
 
-    A later retry is not applied again if it has this very object, after an unknown outcome, or has `first_sent`.
+    `first_sent` is when its batch was first sent. Note it once, before that send, and store it with the name if the
+    program may restart. A retry that gives the same time is never applied again: `keep` after that, it is too old.
+
+    An `undated` ID is new again `keep` after its batch ran, and a retry is then applied a second time. It cannot be
+    cancelled, and `keep` must be at least 10 minutes.
     """
 
     name: Data
     keep: Duration
     routing_key: Data | None = None
-    first_sent: datetime | None = field(default=None, compare=False, kw_only=True)
-    # When the first call began whose outcome is still unknown, if there is one.
-    _unsettled: list[FirstSend] = field(default_factory=list, init=False, compare=False, repr=False)
+    first_sent: datetime | None = field(default=None, kw_only=True)
+    undated: bool = field(default=False, kw_only=True)
 
-    def _sent(self) -> FirstSend | None:
-        """When an earlier call may first have run the batch."""
-        given = [FirstSend.at(self.first_sent)] if self.first_sent else []
-        return max(given + self._unsettled, key=FirstSend.age, default=None)
-
-    def __setstate__(self, state: dict[str, object] | list[object]) -> None:
-        # An application's stored pickle may list only the first three fields.
-        if isinstance(state, list):
-            state = dict(zip(("name", "keep", "routing_key"), state, strict=True), first_sent=None, _unsettled=[])
-        vars(self).update(state)
+    def __post_init__(self) -> None:
+        if (self.first_sent is None) != bool(self.undated):
+            raise ValueError(
+                "a chosen ID needs first_sent, the time of its batch's first send, which every retry repeats. "
+                "Or give undated=True in its place: a retry after `keep` is then applied again"
+            )
+        if self.first_sent is not None and self.first_sent.utcoffset() is None:
+            raise ValueError("first_sent needs a time zone, as from datetime.now(UTC)")
 
     def __str__(self) -> str:
         return to_bytes(self.name).decode(errors="backslashreplace")

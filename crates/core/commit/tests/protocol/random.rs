@@ -12,9 +12,9 @@ use bytes::Bytes;
 use kore_commit::{BatchPlan, Message};
 use kore_model::changes::{Change, ChangeKind};
 use kore_model::{
-    AbortReason, Batch, Collection, Condition, CopyDate, EventLogId, Expect, FinalOutcome,
-    FoundState, GeneratedId, Key, Layout, Mutation, NotAttempted, PRODUCERS, PartitionId,
-    RaftGroupId, RequestId, Response, Timestamp, UnknownOutcome, Version, WriteResult, limits,
+    AbortReason, Batch, Collection, Condition, EventLogId, Expect, FinalOutcome, FoundState,
+    GeneratedId, Key, Layout, Mutation, NotAttempted, PRODUCERS, PartitionId, RaftGroupId,
+    RequestId, Response, Timestamp, UnknownOutcome, Version, WriteResult, limits,
 };
 use kore_partition::{
     AddLocking, ApplyOutput, CheckpointLoader, DecideResult, EntryBuilder, LocalRead, Partition,
@@ -51,7 +51,6 @@ struct Call {
     /// Its place in the serial order.
     committed: Option<usize>,
     outcome: Option<FinalOutcome>,
-    date: Option<CopyDate>,
     /// Whether a caller has been told that it will not commit now.
     is_too_old: bool,
 }
@@ -114,11 +113,8 @@ impl Run {
         match self.rng.random_range(0..1000) {
             0..25 => {
                 let (batch, began) = (self.new_batch(), self.history.len() - 1);
-                let is_brief = |id: &_| matches!(id, RequestId::Chosen { keep: BRIEF, .. });
-                let date = batch.id.as_ref().is_some_and(is_brief);
-                let date = date.then(|| CopyDate::new(0, self.cluster.time()));
                 let (committed, outcome) = (None, None);
-                self.calls.push(Call { batch, began, committed, outcome, date, is_too_old: false });
+                self.calls.push(Call { batch, began, committed, outcome, is_too_old: false });
                 self.send(self.calls.len() - 1, escrow, true);
             }
             25..40 if !self.calls.is_empty() => {
@@ -127,12 +123,7 @@ impl Run {
                     self.send(call, escrow, true);
                 }
             }
-            40..43
-                if self
-                    .calls
-                    .last()
-                    .is_some_and(|it| it.batch.id.is_some() && it.date.is_none()) =>
-            {
+            40..43 if self.calls.last().is_some_and(|it| it.batch.id.is_some()) => {
                 let call = self.calls.len() - 1;
                 let id = self.calls[call].batch.id.as_ref().unwrap();
                 let plan = BatchPlan::cancel(&CATALOG, id).unwrap();
@@ -251,16 +242,16 @@ impl Run {
                 id_at.first_partition(),
                 number as u64,
             )),
-            false => {
-                let keep = if rng.random_bool(0.5) { BRIEF } else { Duration::from_secs(3600) };
-                RequestId::chosen(number.to_string().into(), keep)
+            false if rng.random_bool(0.5) => {
+                RequestId::chosen(number.to_string().into(), self.cluster.time(), BRIEF)
             }
+            false => RequestId::undated(number.to_string().into(), Duration::from_secs(3600)),
         })
     }
 
     fn send(&mut self, call: usize, escrow: AddLocking, is_faulty: bool) {
-        let Call { batch, date, .. } = &self.calls[call];
-        let plan = BatchPlan::with_options(&CATALOG, batch, escrow, *date).unwrap();
+        let Call { batch, .. } = &self.calls[call];
+        let plan = BatchPlan::with_options(&CATALOG, batch, escrow).unwrap();
         let other = RaftGroupId(self.rng.random_range(0..PARTITIONS));
         let to = if is_faulty && plan.can_be_coordinated_by(other) { other } else { plan.home() };
         let leader = if is_faulty { self.any_leader(to) } else { LeaderId::Leader(to) };
@@ -392,10 +383,13 @@ impl Run {
                     assert_eq!(*self.calls[call].outcome.get_or_insert(outcome.clone()), outcome);
                 }
                 ClusterOutput::Replied(call, Response::Unknown(UnknownOutcome::TooOld)) => {
-                    let Call { batch, date, is_too_old, .. } = &mut self.calls[call];
+                    let Call { batch, is_too_old, .. } = &mut self.calls[call];
                     let may_be = match &batch.id {
                         Some(RequestId::Generated(id)) => now >= id.created() + ID_WINDOW,
-                        _ => date.is_some(),
+                        Some(RequestId::Chosen { first_sent: Some(sent), keep, .. }) => {
+                            now > *sent + *keep
+                        }
+                        _ => false,
                     };
                     assert!(may_be, "{batch:?} is too old at {now:?}");
                     *is_too_old = true

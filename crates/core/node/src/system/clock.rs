@@ -130,12 +130,9 @@ impl NodeClock {
                 now: time.at(now).earliest,
                 age: time.agreed_age(now),
                 id_time: time.id_time(now),
-                date: time.copy_date(now),
                 origin: time.origin(now),
             });
         }
-        let callers = usable.and_then(|heard| self.clock.callers_time(heard));
-        cx.effects.extend(callers.map(|it| Effect::CallersTime(it.into())));
     }
 }
 

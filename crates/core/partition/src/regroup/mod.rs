@@ -126,6 +126,8 @@ impl Regrouped {
         }
         let ours = &mut self.state.request_ids.given_up_over;
         *ours = source.request_ids.given_up_over.into_iter().chain(*ours).min();
+        let ours = &mut self.state.request_ids.first_sends;
+        *ours = ours.merge(source.request_ids.first_sends);
         Ok(())
     }
 

@@ -159,16 +159,3 @@ fn slow_heartbeats_after_a_stop_add_no_earlier_pause_to_it() {
     let time = clock.update(&hear(65_000, 0, 700), || true).unwrap();
     assert_eq!(time.at(at(65_000)).earliest, hear(65_000, 0, 0).wall.0);
 }
-
-/// Its clocks stood still, so only a peer's answer to a later heartbeat can show the pause.
-#[test]
-fn the_time_for_ids_ages_is_unchecked_until_a_peer_has_been_heard_again() {
-    let mut clock = ClusterClock::default();
-    let before = hear(1000, 0, 0);
-    clock.update(&hear(0, 0, 0), || true);
-    let woken = Heard { peers: before.peers, ..hear(1100, 0, 0) };
-    for (heard, checked) in [(woken, 1000), (hear(1200, 0, 0), 1200)] {
-        clock.update(&heard, || true);
-        assert_eq!(clock.callers_time(&heard).unwrap().checked, at(checked));
-    }
-}

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Batch, CopyDate, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId,
-    Response, Timestamp, UnknownOutcome, limits,
+    Batch, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId, Response,
+    Timestamp, UnknownOutcome, limits,
 };
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
@@ -56,8 +56,6 @@ pub struct Dispatcher<W> {
     hot_homes: HotHomes,
     confirmers: Confirmers,
     id_clock: IdClock,
-    /// The date that a node last reported, and when that arrived. No wall clock counts for it.
-    date: Option<(CopyDate, Instant)>,
     refreshes: RefreshScheduler,
     budget: RetryBudget,
     shedder: LoadShedder,
@@ -88,7 +86,6 @@ impl<W> Dispatcher<W> {
             hot_homes: HotHomes::default(),
             confirmers: Confirmers::default(),
             id_clock: IdClock::default(),
-            date: None,
             refreshes: RefreshScheduler::default(),
             budget: RetryBudget::full(),
             shedder: LoadShedder::default(),
@@ -241,20 +238,8 @@ impl<W> Dispatcher<W> {
     /// Applies a description, including one that no metadata refresh asked for.
     pub fn learn(&mut self, now: Instant, description: ClusterDescription) {
         self.id_clock.learn(now, description.time);
-        if let Some(date) = description.date {
-            self.learn_date(now, date);
-        }
         self.router.learn(description);
         self.have_routes_changed = true;
-    }
-
-    pub fn learn_date(&mut self, now: Instant, date: CopyDate) {
-        self.date = Some((date, now));
-    }
-
-    /// The date of a copy that is sent now, once a node has told it.
-    pub fn date(&self, now: Instant) -> Option<CopyDate> {
-        self.date.map(|(date, at)| date + (now - at))
     }
 
     /// Whether a description that comes from the node now was asked for only a moment ago. A late one
@@ -680,9 +665,7 @@ impl<W> Dispatcher<W> {
             .is_first_get_attempt()
             .then(|| self.begin_confirmation(now, node, group))
             .flatten();
-        let date = self.date.map(|(date, at)| date + (now - at));
-        let (correlation_id, options) =
-            (self.last_correlation_id, pending.send(now, node, group, date));
+        let (correlation_id, options) = (self.last_correlation_id, pending.send(now, node, group));
         effects.extend(match pending.message() {
             ClientTask::Request(request) => {
                 Some(Effect::Call { node, call: Call { correlation_id, options, request } })

@@ -2,18 +2,14 @@
 //!
 //! Once any copy may have been run, only a final outcome can resolve the call. If a later copy is
 //! not attempted, the caller is still told that the outcome is unknown.
-//!
-//! That copy may also have started the lifetime of a chosen ID. So the call then ends before the ID
-//! could be forgotten. Its later copies are also dated
-//! from that copy's date, so that none runs once the ID is forgotten, however long it is delayed.
 
 use std::slice::from_ref;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_model::{
-    Batch, Catalog, CopyDate, Instant, Invalid, Layout, NodeId, NotAttempted, PRODUCERS,
-    PartitionId, Request, RequestId, Response, UnknownOutcome, limits, prefetch,
+    Batch, Catalog, Instant, Invalid, Layout, NodeId, NotAttempted, PartitionId, Request, Response,
+    UnknownOutcome, limits, prefetch,
 };
 use kore_wire::CallOptions;
 use rand::Rng;
@@ -62,8 +58,6 @@ pub struct PendingCall {
     retry_cutoff: Instant,
     /// Set once any copy may have been run.
     unknown_outcome: Option<UnknownOutcome>,
-    /// The date of the first copy that may have run, or else of the last one, if the client knew one.
-    date: Option<CopyDate>,
     last_refusal: Option<NotAttempted>,
     map_check: MapCheck,
 }
@@ -96,6 +90,10 @@ pub enum CallStage {
 
 impl PendingCall {
     pub fn new(now: Instant, task: ClientTask, timeout: Duration) -> Self {
+        // No copy may be sent so late that it could find an undated ID forgotten.
+        let is_undated = matches!(&task, ClientTask::Request(request)
+            if matches!(&**request, Request::Batch(batch) if batch.undated_keep().is_some()));
+        let timeout = if is_undated { timeout.min(limits::UNDATED_KEEP_MIN / 2) } else { timeout };
         Self {
             stage: if task == ClientTask::Refresh {
                 CallStage::Refreshing(now)
@@ -116,7 +114,6 @@ impl PendingCall {
             staggered_until: None,
             retry_cutoff: now + (timeout - timeout / 8),
             unknown_outcome: None,
-            date: None,
             last_refusal: None,
             map_check: MapCheck::NotStarted,
         }
@@ -236,44 +233,17 @@ impl PendingCall {
 
     /// Records that a copy is sent, and returns its options. The node gets less time than is left,
     /// so that its refusal can arrive before the deadline.
-    pub fn send(
-        &mut self,
-        now: Instant,
-        node: NodeId,
-        group: GroupId,
-        date: Option<CopyDate>,
-    ) -> CallOptions {
+    pub fn send(&mut self, now: Instant, node: NodeId, group: GroupId) -> CallOptions {
         assert!(self.sent_to().is_none(), "a call must have only one copy in flight");
         self.stage = CallStage::Sent { node, group, at: now };
         self.attempts += 1;
-        let date = date.filter(|_| !self.only_replays());
-        let date_max = self.batch().and_then(|batch| batch.date_max);
-        let date = date.map(|date| date.min(date_max.unwrap_or(date)));
-        self.date = self.date.filter(|_| self.unknown_outcome.is_some()).or(date);
-        let dated = |keep| match self.date.zip(date) {
-            Some((first, now)) => first.for_later_copy(now, keep),
-            None => CopyDate::UNKNOWN,
-        };
         let left = self.deadline - now;
         CallOptions {
             timeout: left - left / 10,
             direct: true,
             coordinator: self.coordinator,
             unconfirmed: self.confirmation.is_some(),
-            date: self.time_to_keep().map(dated),
-            checks_id_age: matches!(&self.task, ClientTask::Request(request)
-                if matches!(**request, Request::Inspect(_) | Request::Cancel(_))),
         }
-    }
-
-    /// The ID's time to keep, if the next copy, or the one in flight, is of a batch with a chosen ID.
-    fn time_to_keep(&self) -> Option<Duration> {
-        let Some(RequestId::Chosen { keep, .. }) = self.batch()?.id else { return None };
-        (!self.is_awaiting_barrier()).then_some(keep)
-    }
-
-    fn only_replays(&self) -> bool {
-        self.batch().is_some_and(|batch| batch.only_replays)
     }
 
     /// Handles the response to the copy in flight. Returns the caller's response if the call is
@@ -286,15 +256,6 @@ impl PendingCall {
         rng: &mut impl Rng,
     ) -> Option<Response> {
         self.confirmation = None;
-        // Only this copy was refused, for its date. The next may have a better one. That is no sign
-        // of overload, and all of a client's calls share the date, so the retry budget is not used.
-        let is_misdated =
-            response == Response::Unknown(UnknownOutcome::TooOld) && self.time_to_keep().is_some();
-        let response = if is_misdated && !self.only_replays() {
-            Response::NotAttempted(NotAttempted::Unavailable { partition: self.routed_to })
-        } else {
-            response
-        };
         // Following a leader change adds no load to an overloaded node, so it does not use the
         // retry budget.
         let (is_free, at_least) = match &response {
@@ -320,10 +281,7 @@ impl PendingCall {
         };
         match response {
             _ if self.is_awaiting_barrier() => {}
-            Response::Unknown(unknown) => {
-                self.unknown_outcome = Some(unknown);
-                self.deadline = self.deadline.min(self.id_deadline().unwrap_or(self.deadline));
-            }
+            Response::Unknown(unknown) => self.unknown_outcome = Some(unknown),
             Response::NotAttempted(reason) => self.last_refusal = Some(reason),
             _ => {}
         }
@@ -331,23 +289,11 @@ impl PendingCall {
         let is_immediate = is_free && self.attempts <= IMMEDIATE_RETRIES;
         let at = if is_immediate { now } else { now + at_least + backoff(self.attempts - 1, rng) };
         let at = at.max(self.staggered_until.unwrap_or(at));
-        let is_affordable =
-            at < self.retry_cutoff && (self.has_lost_leader || is_misdated || budget.spend());
+        let is_affordable = at < self.retry_cutoff && (self.has_lost_leader || budget.spend());
         let failure = (!is_affordable)
             .then(|| self.failure(self.sent_to().and(self.coordinator.or(self.routed_to))));
         self.stage = CallStage::Ready(at);
         failure
-    }
-
-    /// When the call must end if a copy may have run, so that no other copy outlives its chosen ID.
-    /// A generated ID needs no such limit, because it is too old to run once it is forgotten.
-    fn id_deadline(&self) -> Option<Instant> {
-        let ClientTask::Request(request) = &self.task else { return None };
-        let Request::Batch(batch) = &**request else { return None };
-        let Some(RequestId::Chosen { keep, .. }) = batch.id else { return None };
-        // A Kafka producer's batch has a condition on its row, which only one copy can meet.
-        let is_sequenced = matches!(&batch.writes[..], [row] if row.key.table == PRODUCERS);
-        (!is_sequenced).then(|| self.submitted_at + keep.saturating_sub(limits::COPY_DELAY))
     }
 
     /// Handles an invalid request. An unknown name may only mean that the node's map is stale, so

@@ -466,7 +466,12 @@ fn request_id(
         TryKind::AfterGap => b"!",
     };
     let name = [&key.bytes, PRODUCERS.as_bytes(), &to.encode(), &from, suffix].concat();
-    RequestId::Chosen { name: name.into(), routing_key: key.routing_key.clone(), keep }
+    RequestId::Chosen {
+        name: name.into(),
+        routing_key: key.routing_key.clone(),
+        first_sent: None,
+        keep,
+    }
 }
 
 /// Hashes everything in the events except their timestamps.

@@ -30,13 +30,6 @@ use crate::peer::forwarder::NEW_NAME_TIMEOUT;
 use crate::security::{Principal, describe_change};
 use crate::shared::inbox::{BUSY, RequestCost};
 
-/// The chosen ID that the call asks about, if its caller would take a cancellation for proof that
-/// nothing was written. The batch may have committed and been forgotten.
-pub(super) fn unaged_id(call: &Call) -> Option<&RequestId> {
-    let (Request::Inspect(id) | Request::Cancel(id)) = &call.request else { return None };
-    (!call.options.checks_id_age && matches!(id, RequestId::Chosen { .. })).then_some(id)
-}
-
 /// A copy of the request that can be sent to another node.
 fn unbundled(request: &Request) -> Request {
     let mut copy = request.clone();
@@ -59,31 +52,19 @@ impl Api {
         call: Call,
         permit: TaskPermit,
     ) -> CallResponse {
-        let unaged_id = unaged_id(&call).cloned();
         let Call { correlation_id, options, mut request } = call;
         let mut generated_id = None;
         let response = async {
             self.node.auth.authorize_request(principal, &request)?;
             self.node.auth.charge_request(principal, &request, permit.cost.request_bytes())?;
+            limits::check_undated(&request)?;
             if let Request::Scan(scan) = request {
                 return Box::pin(self.scan(principal, *scan, options, permit.cost)).await;
             }
             let action = self.action_to_audit(&request)?;
             let altered_group = GroupSettingsRow::altered_by(&request).map(str::to_owned);
-            let run = async {
-                if let Request::Batch(batch @ Batch { first_sent: Some(_), .. }) = &mut request
-                    && let Some(RequestId::Chosen { .. }) = batch.id
-                {
-                    let batch = std::mem::take(batch);
-                    return Box::pin(self.respond_to_retry(principal, batch, options, permit.cost))
-                        .await;
-                }
-                let mut options = options;
-                if let Request::Batch(batch) = &mut request {
-                    self.date_by_arrival(batch, &mut options).await?;
-                }
-                self.respond(principal, &mut request, options, &mut generated_id, permit.cost).await
-            };
+            let run =
+                self.respond(principal, &mut request, options, &mut generated_id, permit.cost);
             let Some(action) = action else { return run.await };
             let outcome = |response: &Result<_, _>| match response {
                 Ok(Response::Final(Ok(_)) | Response::Replayed(Ok(_))) => "done".into(),
@@ -100,14 +81,6 @@ impl Api {
             .await
             .inspect_err(metrics::not_attempted)
             .unwrap_or_else(Response::NotAttempted);
-        let response = match &response {
-            Response::Final(Err(abort)) | Response::Replayed(Err(abort))
-                if unaged_id.as_ref().is_some_and(|id| id.may_hide_a_commit(abort, None)) =>
-            {
-                Response::Unknown(UnknownOutcome::TooOld)
-            }
-            _ => response,
-        };
         CallResponse { correlation_id, generated_id, response }
     }
 
@@ -141,7 +114,7 @@ impl Api {
         &self,
         owner: &Principal,
         request: &mut Request,
-        CallOptions { timeout, direct, date, unconfirmed, .. }: CallOptions,
+        CallOptions { timeout, direct, unconfirmed, .. }: CallOptions,
         generated_id: &mut Option<RequestId>,
         cost: RequestCost,
     ) -> Result<Response, NotAttempted> {
@@ -161,7 +134,7 @@ impl Api {
         }
         let given_id = owner.make_id_private(request);
         let plan = |map: &Arc<ClusterMap>| {
-            let job = Job::dated(map, request, date.filter(|_| direct))?;
+            let job = Job::new(map, request)?;
             let job = job.at_any_replica(direct && unconfirmed);
             Ok(self.key_claims.admit(map, request)?.then_some(job))
         };

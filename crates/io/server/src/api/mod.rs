@@ -31,7 +31,6 @@ mod http;
 mod kafka;
 mod key_claims;
 mod lag;
-mod late_retries;
 mod long_polls;
 mod merged_scans;
 mod named_queues;

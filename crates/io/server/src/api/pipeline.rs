@@ -12,7 +12,6 @@ use kore_wire::{
     AlterCluster, Call, CallResponse, DEFAULT_TIMEOUT, GroupCall, PipelineRequest, pb,
 };
 
-use super::calls::unaged_id;
 use super::{Api, TaskPermit};
 use crate::metrics::{self, hot_keys};
 use crate::peer::forwarder::may_be_in_newer_map;
@@ -173,15 +172,15 @@ impl Api {
         if call.options.direct
             && !is_audited
             && !has_snapshot
-            && unaged_id(&call).is_none()
-            && !matches!(&call.request, Request::Batch(it) if it.first_sent.is_some() || it.checks_offsets)
+            && !matches!(&call.request, Request::Batch(it) if it.checks_offsets)
             && !principal.may_reroute(&call.request)
         {
             self.node.auth.authorize_request(principal, &call.request)?;
             self.node.auth.charge_request(principal, &call.request, cost.request_bytes())?;
+            kore_model::limits::check_undated(&call.request)?;
             let given_id = principal.make_id_private(&mut call.request);
             let map = self.node.view.borrow_map();
-            match Job::dated(&map, &call.request, call.options.date) {
+            match Job::new(&map, &call.request) {
                 // The task waits for a claim, or refuses the batch.
                 Ok(_) if self.key_claims.admit(&map, &call.request) != Ok(true) => {}
                 Ok(_) if matches!(&call.request, Request::Scan(it) if it.is_merged(&map.catalog)) =>

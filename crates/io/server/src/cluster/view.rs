@@ -10,10 +10,10 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use arc_swap::{ArcSwap, Guard};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{ClockStatus, CopyDate, Instant, NodeId, TimeOrigin, Timestamp};
+use kore_model::{ClockStatus, Instant, NodeId, TimeOrigin, Timestamp};
 use kore_wire::Leadership;
 use parking_lot::RwLock;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use super::addresses::AddressBook;
 use crate::os::clock;
@@ -41,11 +41,8 @@ pub struct LocalView {
     time: RwLock<(Timestamp, Option<Timestamp>)>,
     /// How far the time for new request IDs is ahead of cluster time.
     id_lead_ms: AtomicU64,
-    /// The date for copies at the origin of the monotonic clock, or zero.
-    date_origin: AtomicU64,
     time_for_backups: RwLock<Option<TimeOrigin>>,
     clocks: RwLock<ClockStatus>,
-    pub callers_time: watch::Sender<Option<kore_model::CallersTime>>,
     slow_nodes: RwLock<Vec<NodeId>>,
 }
 
@@ -59,7 +56,6 @@ impl LocalView {
     pub fn new(map: ClusterMap) -> Self {
         Self {
             addresses: AddressBook::default(),
-            callers_time: watch::Sender::new(None),
             map: ArcSwap::from_pointee(map),
             map_changed: Notify::new(),
             map_current_as_of: RwLock::default(),
@@ -70,7 +66,6 @@ impl LocalView {
             elections: ElectionCount::default(),
             changes: AtomicU64::new(0),
             id_lead_ms: AtomicU64::new(0),
-            date_origin: AtomicU64::new(0),
             time_origin: AtomicU64::new(0),
             time: RwLock::default(),
             time_for_backups: RwLock::default(),
@@ -164,16 +159,6 @@ impl LocalView {
     /// Returns the time by which to date a new request ID, once that is known.
     pub fn id_time(&self) -> Option<Timestamp> {
         self.cluster_time().map(|time| Timestamp(time.0 + self.id_lead_ms.load(Relaxed)))
-    }
-
-    /// Returns the date for a copy that is sent now, once that is known.
-    pub fn date(&self) -> Option<CopyDate> {
-        let origin = self.date_origin.load(Relaxed);
-        (origin > 0).then(|| CopyDate(origin) + (clock::instant() - Instant(0)))
-    }
-
-    pub fn set_date(&self, date: CopyDate) {
-        self.date_origin.store(date.0.saturating_sub(clock::instant().0 / 1000), Relaxed);
     }
 
     pub fn set_time(&self, now: Timestamp, age: Option<Timestamp>, id_time: Timestamp) {

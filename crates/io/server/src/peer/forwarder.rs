@@ -53,13 +53,9 @@ impl Forwarder {
         }
     }
 
-    /// Sends a request to its leader, with retries. Its copies are dated by this node's time.
+    /// Sends a request to its leader, with retries.
     pub async fn forward(&self, request: Request, timeout: Duration) -> Response {
-        let client = self.client();
-        if let Some(date) = self.node.view.date() {
-            client.learn_date(date);
-        }
-        client.forward(request, timeout).await
+        self.client().forward(request, timeout).await
     }
 
     /// Runs `find` on the map, and again on a newer map if it meets an unknown name.

@@ -47,7 +47,7 @@ fn private(user: &str, id: &RequestId) -> Option<RequestId> {
                 random,
             )))
         }
-        RequestId::Chosen { name, routing_key, keep } => {
+        RequestId::Chosen { name, routing_key, first_sent, keep } => {
             let size = name.len() + routing_key.as_ref().map_or(0, Bytes::len);
             if name.is_empty() || size > limits::CHOSEN_ID_BYTES {
                 // The ID is invalid. Leave it unchanged, so that the batch is refused.
@@ -58,7 +58,7 @@ fn private(user: &str, id: &RequestId) -> Option<RequestId> {
             let route = routing_key.as_ref().unwrap_or(name);
             let routing_key = Some(route.slice(..route.len().min(ROUTING_KEY_BYTES_MAX)));
             let name = Bytes::copy_from_slice(hash.as_bytes());
-            Some(RequestId::Chosen { name, routing_key, keep: *keep })
+            Some(RequestId::Chosen { name, routing_key, first_sent: *first_sent, keep: *keep })
         }
     }
 }
@@ -73,10 +73,11 @@ mod tests {
 
     #[test]
     fn an_id_differs_by_user_and_keeps_its_partition() {
-        let chosen = |name: &'static [u8]| RequestId::chosen(name.into(), Duration::from_secs(1));
+        let chosen = |name: &'static [u8]| RequestId::undated(name.into(), Duration::from_secs(1));
         let generated = RequestId::Generated(GeneratedId::new(Timestamp(9), PartitionId(7), 1));
         let (name, routing_key) = ("pay/7".into(), Some("m9".into()));
-        let routed = RequestId::Chosen { name, routing_key, keep: Duration::from_secs(1) };
+        let routed =
+            RequestId::Chosen { name, routing_key, first_sent: None, keep: Duration::from_secs(1) };
         let catalog = Catalog::new(512);
         for id in [generated, chosen(b"pay/7"), routed] {
             let [a, again, b] = ["a", "a", "b"].map(|user| private(user, &id).unwrap());

@@ -239,7 +239,6 @@ impl Node {
             leaders,
             map: (map.version > known_version).then(|| self.view.addresses.correct(map)),
             time: self.view.id_time(),
-            date: self.view.date(),
         }
     }
 

@@ -237,13 +237,11 @@ impl WorkerDriver {
                 self.disks.checkpointer.queue(partition, task)
             }
             Effect::Events(change) => self.change_events(&change, out),
-            Effect::Time { now, age, id_time, date, origin } => {
-                node.view.set_date(date);
+            Effect::Time { now, age, id_time, origin } => {
                 node.view.set_time(now, age, id_time);
                 node.view.set_time_for_backups(origin);
             }
             Effect::Clocks(status) => node.view.set_clocks(status),
-            Effect::CallersTime(time) => _ = node.view.callers_time.send_replace(Some(*time)),
             Effect::Map(map) if map.is_retired(node.id) => {
                 halt(Error::IdentityMismatch(IdentityMismatch::Retired))
             }

@@ -137,7 +137,7 @@ fn consumed_key(partition: StreamPartition) -> Key {
 fn batch(writer: usize, number: usize) -> Batch {
     let label = format!("{writer}/{number}");
     let mut batch = Batch::new()
-        .with_id(RequestId::chosen(label.clone().into(), ID_LIFETIME))
+        .with_id(RequestId::undated(label.clone().into(), ID_LIFETIME))
         .put(entry_key(writer, number, 0), label.clone())
         .put(entry_key(writer, number, 1), label.clone())
         .add(count_key(writer), Add::unbounded(1));

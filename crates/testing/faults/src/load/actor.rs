@@ -106,6 +106,7 @@ impl Actor {
         }
         RequestId::chosen(
             format!("{}/{}", self.clients.names.ledger, self.clients.label()).into(),
+            std::time::SystemTime::now(),
             KEEP,
         )
     }

@@ -31,14 +31,8 @@ impl Actor {
     /// Asks every node for the row and for its term, and records each row that a quorum confirms.
     pub async fn get_from_every_node(&self, key: &Key) {
         let (clients, request) = (&self.clients, Request::Get(key.clone()));
-        let options = CallOptions {
-            timeout: TIMEOUT,
-            direct: true,
-            coordinator: None,
-            unconfirmed: true,
-            date: None,
-            checks_id_age: false,
-        };
+        let options =
+            CallOptions { timeout: TIMEOUT, direct: true, coordinator: None, unconfirmed: true };
         let partition = clients.map.catalog.partition_of_row(key);
         let calls = [
             pb::call::Request::Get(key.clone().into()),

@@ -44,7 +44,12 @@ impl Timers {
         let partitions = clients.map.settings.partitions;
         let shared = Arc::new(Shared {
             client: clients.libraries[0].with_timeout(TIMEOUT),
-            workload: Mutex::new(Workload::new(table, stream.clone(), partitions)),
+            workload: Mutex::new(Workload::new(
+                table,
+                stream.clone(),
+                partitions,
+                std::time::SystemTime::now().into(),
+            )),
             delivered: Mutex::new(vec![Vec::new(); partitions as usize]),
             began: Instant::now(),
             stream,

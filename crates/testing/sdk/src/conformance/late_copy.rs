@@ -1,5 +1,4 @@
-//! A copy that a proxy holds up until its chosen ID has been forgotten must not be applied. And a
-//! library whose date has become wrong must ask for another.
+//! A copy that a proxy holds up until its chosen ID has been forgotten must not be applied.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -10,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use kore_client::{Client, Inspection};
 use kore_local::{Cluster, Options};
-use kore_model::{NodeId, RequestId};
-use kore_sdk_tests::messages::{Batch, FailureKind, Id, Key, Op, Receipt, Write};
+use kore_model::RequestId;
+use kore_sdk_tests::messages::{Batch, Id, Key, Op, Receipt, Write};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::driver::{Access, Driver, Library};
 
 const TABLE: &str = "counters";
-const KEEP: Duration = Duration::from_secs(3);
+const KEEP: Duration = Duration::from_secs(10);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The names of the IDs whose next copies the proxy is to hold, and who is to get each.
@@ -50,15 +49,12 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     let drivers = try_join_all(libraries.iter().map(|it| Driver::start(it, &access))).await?;
     try_join_all(drivers.iter().map(async |driver| {
         let failure = format!("{} fails the case: a late copy is not applied", driver.name);
-        dates_its_copies(driver, &admin, &traps).await.context(failure)
+        pays_once(driver, &admin, &traps).await.context(failure)
     }))
     .await?;
 
-    // This makes every earlier date too old.
-    admin.accept_clocks(NodeId(1)).await?;
-    sleep(Duration::from_millis(500)).await;
     for driver in &drivers {
-        let receipt: Receipt = driver.ok(add(driver, "next")).await.context("a stale date")?;
+        let receipt: Receipt = driver.ok(add(driver, "next")).await?;
         let sum = receipt.writes[0].sum;
         ensure!(sum == Some(2), "{}'s late copy was applied: the sum is {sum:?}", driver.name);
     }
@@ -67,15 +63,14 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     Ok(cluster.check()?)
 }
 
-async fn dates_its_copies(driver: &Driver, admin: &Client, traps: &Traps) -> Result<()> {
+async fn pays_once(driver: &Driver, admin: &Client, traps: &Traps) -> Result<()> {
     let (name, (trap, caught)) = (id_name(driver, "held"), oneshot::channel());
     traps.lock().insert(name.clone(), trap);
-    let reply = driver.ask::<Receipt>(add(driver, "held")).await?;
-    ensure!(reply.as_ref().is_err_and(|it| it.kind == FailureKind::Unknown), "it got {reply:?}");
+    // The library sends it again on a new connection.
+    driver.ok::<Receipt>(add(driver, "held")).await?;
     let HeldCopy { mut to_node, bytes } = timeout(TIMEOUT, caught).await??;
-    driver.ok::<Receipt>(add(driver, "held")).await.context("the application's retry")?;
 
-    let id = RequestId::chosen(name.into(), KEEP);
+    let id = RequestId::undated(name.into(), KEEP);
     let forgetting = async {
         while admin.inspect(id.clone()).await? != Inspection::NoOutcome {
             sleep(Duration::from_millis(100)).await;
@@ -94,7 +89,11 @@ fn id_name(driver: &Driver, purpose: &str) -> String {
 
 fn add(driver: &Driver, purpose: &str) -> Op {
     let key = Key { table: TABLE.into(), key: driver.name.clone(), routing_key: None };
-    let id = Id::Chosen { chosen: id_name(driver, purpose), keep_ms: KEEP.as_millis() as u64 };
+    let id = Id::Chosen {
+        chosen: id_name(driver, purpose),
+        keep_ms: KEEP.as_millis() as u64,
+        first_sent_ms: Some(super::now_ms()),
+    };
     // Only a bounded add returns its sum.
     let writes = vec![Write::Add { key, delta: 1, floor: Some(0), ceiling: None }];
     Op::Commit { batch: Batch { id: Some(id), writes, ..Batch::default() }, reader: None }

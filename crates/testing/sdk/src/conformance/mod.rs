@@ -207,3 +207,8 @@ async fn prepare(cluster: &Cluster) -> Result<(Client, Access)> {
     let (token, _) = admin.create_user("app", grants.concat(), Quotas::default()).await?;
     Ok((admin, Access { servers, login: Some((ca, token.expose().into())) }))
 }
+
+/// The present, for the first send of a chosen ID.
+fn now_ms() -> u64 {
+    kore_model::Timestamp::from(std::time::SystemTime::now()).0
+}

@@ -1,15 +1,12 @@
-//! Stands in front of a node, to play one whose map is stale, that has stopped reading, or that loses a copy.
+//! Stands in front of a node, to play one whose map is stale, or that has stopped reading.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use kore_model::{
-    Batch, CopyDate, Invalid, NotAttempted, Request, RequestId, Response, StreamPartition,
-};
+use kore_model::{Invalid, NotAttempted, Request, Response, StreamPartition};
 use kore_wire::{Call, CallResponse, PartitionStop, PipelineRequest, Push, framed, pb};
 use parking_lot::Mutex;
 use prost::Message;
@@ -43,10 +40,6 @@ pub struct Proxy {
     pub is_stalled: watch::Sender<bool>,
     /// The timeouts of the batches that have come on a connection since it was stalled.
     pub late_timeouts: Mutex<Vec<Duration>>,
-    /// The dates of the copies of each chosen ID. The first is lost, together with its connection.
-    pub dates: Mutex<HashMap<Bytes, Vec<Option<CopyDate>>>>,
-    /// It tells no date while this is set, like a node that has just started. A lost copy clears it.
-    pub hides_date: AtomicBool,
 }
 
 impl Proxy {
@@ -110,12 +103,6 @@ impl Proxy {
                     if has_stalled && matches!(request, Request::Batch(_)) {
                         self.late_timeouts.lock().push(options.timeout);
                     }
-                    if self.is_first_copy(&request, options.date) {
-                        self.hides_date.store(false, Ordering::SeqCst);
-                        // A date that was taken afresh must be a later one.
-                        tokio::time::sleep(Duration::from_millis(20)).await;
-                        return Ok(());
-                    }
                     if let Some(why) = self.refuse_call(&request) {
                         let (response, mut out) = (Response::NotAttempted(why), Vec::new());
                         let response =
@@ -130,10 +117,7 @@ impl Proxy {
         };
         let down = async {
             loop {
-                let mut frame = read_frame(&mut responses).await?;
-                if self.hides_date.load(Ordering::SeqCst) {
-                    frame = without_date(frame)?;
-                }
+                let frame = read_frame(&mut responses).await?;
                 client.lock().await.write_all(&frame).await?;
             }
         };
@@ -163,16 +147,6 @@ impl Proxy {
             _ = from_client.read_u8() => {}
         }
         Ok(())
-    }
-
-    fn is_first_copy(&self, request: &Request, date: Option<CopyDate>) -> bool {
-        let Request::Batch(Batch { id: Some(RequestId::Chosen { name, .. }), .. }) = request else {
-            return false;
-        };
-        let mut dates = self.dates.lock();
-        let dates = dates.entry(name.clone()).or_default();
-        dates.push(date);
-        dates.len() == 1
     }
 
     fn refuse_call(&self, request: &Request) -> Option<NotAttempted> {
@@ -206,16 +180,6 @@ impl Proxy {
         let unknown = Invalid::UnknownPartition { partition, count: partition };
         (partition > 0 && *times <= REFUSALS).then(|| unknown.into())
     }
-}
-
-fn without_date(frame: Bytes) -> Result<Bytes> {
-    let mut response = pb::CallResponse::decode(frame.slice(framed::LENGTH_BYTES..))?;
-    if let Some(pb::call_response::Response::Description(description)) = &mut response.response {
-        description.date_ms = None;
-    }
-    let mut out = Vec::new();
-    framed::put_message(&response, &mut out);
-    Ok(out.into())
 }
 
 /// Returns a frame with its length.

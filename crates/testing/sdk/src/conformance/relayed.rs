@@ -101,7 +101,6 @@ async fn failures(
         ("any event can be a dead letter, and be replayed", it.odd_events().boxed_local()),
         ("dead letters do not expire by default", it.processors.expiry().boxed_local()),
         ("a dead letter keeps its event's time", it.undated_dead_letter().boxed_local()),
-        ("a clock set back hides no age", late_retries::after_clock_is_set_back(it).boxed_local()),
     ];
     let late = vec![
         ("a late retry is not run", late_retries::after_unknown_outcome(it).boxed_local()),
@@ -112,10 +111,6 @@ async fn failures(
     let plodding = vec![
         ("slow members do not fence each other", members::slow(it).boxed_local()),
         ("a held retry does not outlive its ID", late_retries::held_retry(it).boxed_local()),
-        (
-            "a held retry gets no late abort",
-            late_retries::held_past_a_late_cancel(it).boxed_local(),
-        ),
     ];
     let random =
         vec![("random steps count each event once", random_members::run(it, seed).boxed_local())];
@@ -217,8 +212,12 @@ impl Relayed<'_> {
     /// An abort has used up the ID, as a fenced batch does. A library whose batches can have an ID stops.
     async fn batch_with_id(&self) -> Result<()> {
         let job = self.job_with("named").await?;
-        let id = RequestId::chosen("named".into(), Duration::from_secs(600));
-        _ = self.admin.cancel_since(id, std::time::SystemTime::now()).await?;
+        let id = RequestId::chosen(
+            "named".into(),
+            std::time::SystemTime::now(),
+            Duration::from_secs(600),
+        );
+        _ = self.admin.cancel(id).await?;
         let driver = self.driver().await?;
         let done: &[&str] = tokio::select! {
             done = self.processors.catch_up(&job) => done.map(|()| &["named"])?,

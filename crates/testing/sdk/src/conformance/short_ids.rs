@@ -1,4 +1,4 @@
-//! A library must not resend a batch that may have run, if the copy could outlive its chosen ID.
+//! A batch whose leader freezes is applied at most once, though its chosen ID ends before the failover.
 
 use std::collections::BTreeSet;
 
@@ -36,6 +36,8 @@ pub async fn run(cluster: &mut Cluster, admin: &Client, drivers: &[Driver]) -> R
             try_join_all(drivers.iter().map(|it| it.ask::<Receipt>(add(it, round)))).await;
         cluster.thaw(node);
         for (driver, reply) in drivers.iter().zip(replies?) {
+            let Found { row } = driver.ok(Op::Get { key: key(driver, round) }).await?;
+            ensure!(row.is_none_or(|it| it.value == "1"), "{} paid twice", driver.name);
             if reply.is_err_and(|failure| failure.kind == FailureKind::Unknown) {
                 left.remove(&driver.name);
             }
@@ -44,7 +46,7 @@ pub async fn run(cluster: &mut Cluster, admin: &Client, drivers: &[Driver]) -> R
             break;
         }
     }
-    ensure!(left.is_empty(), "{left:?} resent a batch whose ID could have been forgotten");
+    ensure!(left.is_empty(), "{left:?} ran a batch after its ID's time");
     Ok(())
 }
 
@@ -55,7 +57,11 @@ fn key(driver: &Driver, round: usize) -> Key {
 
 fn add(driver: &Driver, round: usize) -> Op {
     let key = key(driver, round);
-    let id = Some(Id::Chosen { chosen: key.key.clone(), keep_ms: 100 });
+    let id = Some(Id::Chosen {
+        chosen: key.key.clone(),
+        keep_ms: 100,
+        first_sent_ms: Some(super::now_ms()),
+    });
     let writes = vec![Write::Add { key, delta: 1, floor: None, ceiling: None }];
     Op::Commit { batch: Batch { id, writes, ..Batch::default() }, reader: None }
 }

@@ -2,14 +2,13 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use kore_client::{Client, StreamChange};
 use kore_local::{Cluster, Options};
-use kore_model::{CopyDate, Retention};
+use kore_model::Retention;
 use kore_sdk_tests::messages::{End, Found, Op, Receipt};
 use serde_json::{from_value, json};
 
@@ -18,7 +17,6 @@ use super::proxy::{Proxy, Use};
 use crate::driver::{Access, Driver, Library};
 
 const TABLE: &str = "large";
-const KEEP_MS: u64 = 3_600_000;
 /// Several times what a socket holds.
 const LARGE_BATCHES: usize = 16;
 /// How long the stall lasts once the driver has read all of them.
@@ -48,16 +46,7 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     }));
     let mut failures: Vec<_> = stale.await.into_iter().flatten().collect();
     for library in libraries {
-        proxy.hides_date.store(true, Ordering::SeqCst);
         let driver = Driver::start(library, access).await?;
-        let result = lost_undated_copy(&driver, &proxy).await;
-        failures.extend(report(library, "a call takes the first date that it learns", result));
-        let result = lost_copy(&driver, &proxy).await;
-        failures.extend(report(
-            library,
-            "a retry has the date of a copy that may have run",
-            result,
-        ));
         let result = queued_calls(&driver, &proxy).await;
         failures.extend(report(library, "a queued call loses the time that it waits", result));
     }
@@ -97,34 +86,6 @@ async fn stale_map(processors: Processors<'_>, proxy: &Proxy) -> Result<()> {
         ensure!(proxy.has_refused(stream, 1, kind), "no {kind:?} was refused");
     }
     Ok(())
-}
-
-/// The Rust client has the date all the same, since it asks its seed by gRPC. Its policy has a test of this.
-async fn lost_undated_copy(driver: &Driver, proxy: &Proxy) -> Result<()> {
-    let dates = dates_of_call(driver, proxy, &format!("{}/undated", driver.name)).await?;
-    // A call that went by the undated copy could move its date on by no more than the time to keep.
-    ensure!(dates.last() > Some(&Some(CopyDate(KEEP_MS))), "its copies had the dates {dates:?}");
-    Ok(())
-}
-
-async fn lost_copy(driver: &Driver, proxy: &Proxy) -> Result<()> {
-    let dates = dates_of_call(driver, proxy, &driver.name).await?;
-    let has_one_date = dates.iter().all(|it| it.is_some() && *it == dates[0]);
-    ensure!(dates.len() > 1 && has_one_date, "its copies had the dates {dates:?}");
-    Ok(())
-}
-
-/// Commits a batch with this chosen ID, whose first copy is lost.
-async fn dates_of_call(
-    driver: &Driver,
-    proxy: &Proxy,
-    name: &str,
-) -> Result<Vec<Option<CopyDate>>> {
-    let id = json!({"chosen": name, "keep_ms": KEEP_MS});
-    let put = json!({"kind": "put", "key": {"table": TABLE, "key": "dated"}, "value": ""});
-    let commit = json!({"op": "commit", "batch": {"id": id, "writes": [put]}});
-    _ = driver.ask::<Receipt>(from_value(commit)?).await?;
-    Ok(proxy.dates.lock().get(name.as_bytes()).cloned().unwrap_or_default())
 }
 
 /// A node counts a timeout from the call's arrival, so it would otherwise run calls after their

@@ -129,7 +129,11 @@ impl Writer<'_> {
     /// Most batches leave their ID to the library. The others are sent again, through any library.
     async fn commit(&mut self, mut batch: Batch) -> Result<()> {
         batch.id = match random_range(0..10) {
-            0 => Some(Id::Chosen { chosen: self.recording.label(), keep_ms: HOUR_MS }),
+            0 => Some(Id::Chosen {
+                chosen: self.recording.label(),
+                keep_ms: HOUR_MS,
+                first_sent_ms: Some(super::now_ms()),
+            }),
             1 => {
                 let Generated { id } =
                     self.driver.ok(Op::GenerateId { batch: batch.clone() }).await?;

@@ -6,14 +6,14 @@ mod processor;
 use std::collections::HashMap;
 use std::io::Write;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use kore_client::{
     Client, CommitError, Committed, Consumer, ConsumerRecord, Error, Inspection, Start, Tail,
 };
-use kore_model::{Batch, Offset, RequestId, Scan, StreamPartition, Timestamp, UnknownOutcome};
+use kore_model::{Batch, Offset, Scan, StreamPartition, UnknownOutcome};
 use kore_sdk_tests::messages::{
     Done, End, Failure, FailureKind, Found, Generated, Op, Paged, Polled, Receipt, Request,
     Response, Scanned,
@@ -33,8 +33,6 @@ struct RustDriver {
     client: Client,
     /// A reader is taken out while a request uses it.
     readers: Mutex<HashMap<String, Reader>>,
-    /// The batch that each failed [`Op::Retry`] has handed back.
-    kept: Mutex<HashMap<Option<RequestId>, Batch>>,
 }
 
 pub async fn run() -> Result<()> {
@@ -44,7 +42,7 @@ pub async fn run() -> Result<()> {
         Err(error) => return respond(0, Err(error.into())),
     };
     respond(0, Ok(json!(Done {})))?;
-    let driver = Arc::new(RustDriver { client, readers: Mutex::default(), kept: Mutex::default() });
+    let driver = Arc::new(RustDriver { client, readers: Mutex::default() });
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
         let (Request { tag, op }, driver) = (serde_json::from_str(&line)?, driver.clone());
@@ -87,14 +85,6 @@ impl RustDriver {
                 let committed = reader.commit(batch).await;
                 self.put(name, reader);
                 json!(Receipt::from(committed?))
-            }
-            Op::Retry { batch, first_sent_ms } => {
-                let given = Batch { first_sent: first_sent_ms.map(Timestamp), ..batch.try_into()? };
-                let kept = self.kept.lock().remove(&given.id).filter(|_| first_sent_ms.is_none());
-                let keep = |error: &CommitError| {
-                    self.kept.lock().insert(error.id().cloned(), error.batch().clone());
-                };
-                json!(Receipt::from(client.commit(kept.unwrap_or(given)).await.inspect_err(keep)?))
             }
             Op::Tail { reader, stream } => {
                 self.put(reader, Reader::Tail(client.tail(stream, Start::OLDEST).await?))
@@ -189,11 +179,8 @@ impl RustDriver {
                     return Ok(Err(Failure { kind, reason, ..Failure::default() }));
                 }
             },
-            Op::Cancel { id, first_sent_ms } => {
-                let outcome = match first_sent_ms.map(Duration::from_millis) {
-                    None => client.cancel(id.try_into()?).await?,
-                    Some(time) => client.cancel_since(id.try_into()?, UNIX_EPOCH + time).await?,
-                };
+            Op::Cancel { id } => {
+                let outcome = client.cancel(id.try_into()?).await?;
                 json!(Receipt::from(outcome.map_err(Error::from)?))
             }
             Op::CreateOrderedTable { table } => {

@@ -54,7 +54,7 @@ pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
             timeout(Duration::from_secs(1), lookup).await.map_err(too_late)??;
         }
         let id = values.clone().any(|value| value == "named");
-        let id = id.then(|| RequestId::chosen("named".into(), Duration::from_secs(600)));
+        let id = id.then(|| RequestId::undated("named".into(), Duration::from_secs(600)));
         Ok(values.fold(Batch { id, ..Batch::new() }, count))
     };
     loop {

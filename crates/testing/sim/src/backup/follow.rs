@@ -188,7 +188,7 @@ mod tests {
         world.recover()?;
         for _ in 0..100 {
             let label = world.history.next_id().label(0);
-            let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+            let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
             let batch = batch.put(Key::new(TABLE, label), vec![7; 1000]);
             world.call(Request::Batch(batch), CALL_TIMEOUT)?;
         }

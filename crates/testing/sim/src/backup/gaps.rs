@@ -81,7 +81,7 @@ fn publish(world: &mut World, rng: &mut SimRng) -> Judgement<Place> {
     for _ in 0..EVENTS {
         let label = world.history.next_id().label(0);
         let key = String::from_iter((0..60).map(|_| format!("{:016x}", rng.bits())));
-        let mut batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let mut batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
         let event = Event::new(key, label);
         batch.events.push(Append { stream: STREAM.into(), partition: Some(partition), event });
         world.call(Request::Batch(batch), CALL_TIMEOUT)?;
@@ -115,7 +115,7 @@ fn accept(world: &mut World, (stream, partition): Place, gap: Range<Offset>) -> 
     let catalog = &world.cluster.map().catalog;
     let mut keys = (0..).map(|number: u32| Bytes::from(number.to_string()));
     let key = keys.find(|it| catalog.partition_of_key(it) == partition).expect("some key is there");
-    let id = RequestId::chosen("accept".into(), FOR_EVER);
+    let id = RequestId::undated("accept".into(), FOR_EVER);
     let order = Request::Batch(start_offsets::accept_gap(stream, key, gap).with_id(id));
     world.poll("the gap is accepted", |world| {
         let response = world.call_aside(order.clone())?;

@@ -278,7 +278,7 @@ impl Backups {
 
     fn send_batch(&mut self, world: &mut World) {
         let (id, rng) = (world.history.next_id(), &mut self.rng);
-        let mut batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER));
+        let mut batch = Batch::new().with_id(RequestId::undated(id.label(0), FOR_EVER));
         for part in 0..rng.pick(&[0, 1, 2]) {
             batch = batch.put(Key::new(TABLE, id.label(part)), id.label(part));
         }

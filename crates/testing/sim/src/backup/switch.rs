@@ -191,7 +191,7 @@ mod tests {
             let mut keys = (0..).map(|number: u32| Key::new(TABLE, number.to_string()));
             keys.find(|key| map.catalog.partition_of_row(key).0 == partition).unwrap()
         });
-        let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
         let batch = keys.iter().fold(batch, |batch, key| batch.put(key.clone(), label.clone()));
         let id = world.history.begin(Request::Batch(batch));
         world.begin_call(0, id, CALL_TIMEOUT);

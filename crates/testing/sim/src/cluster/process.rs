@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
-    ClockStatus, CopyDate, NodeId, PartitionId, RaftGroupId, Resource, Slowness, Term, Timestamp,
+    ClockStatus, NodeId, PartitionId, RaftGroupId, Resource, Slowness, Term, Timestamp,
     UnsettledPart,
 };
 use kore_node::{
@@ -45,8 +45,6 @@ pub struct Process {
     pub clocks: ClockStatus,
     /// The last cluster time that it gave, and when.
     pub time: Option<(Timestamp, Time)>,
-    /// The last date for copies that it gave, and when by its machine's monotonic clock.
-    date: Option<(CopyDate, Time)>,
     pub time_origin: Option<kore_model::TimeOrigin>,
     must_accept_clocks: bool,
     pub(super) event_ages: BTreeMap<PartitionId, kore_model::EventAges>,
@@ -85,8 +83,7 @@ impl Process {
         self.connections.contains_key(&peer)
     }
 
-    /// `now` is by its machine's monotonic clock.
-    fn describe(&self, known_version: u64, now: Time) -> ClusterDescription {
+    fn describe(&self, known_version: u64) -> ClusterDescription {
         ClusterDescription {
             cluster: self.map.cluster,
             node: self.node,
@@ -94,7 +91,6 @@ impl Process {
             leaders: self.leaders.values().copied().collect(),
             // The workload dates its own request IDs.
             time: None,
-            date: self.date.map(|(date, at)| date + now.saturating_sub(at)),
         }
     }
 
@@ -110,11 +106,7 @@ impl Process {
 impl Cluster {
     /// What the host's process would tell a client.
     pub fn describe(&self, host: HostId, known_version: u64) -> Option<ClusterDescription> {
-        Some(
-            self[host]
-                .process()?
-                .describe(known_version, self.uptime(host) - kore_model::Instant(0)),
-        )
+        Some(self[host].process()?.describe(known_version))
     }
 
     /// As `SIGSTOP` does: clocks and sockets go on, and inputs pile up.
@@ -355,7 +347,6 @@ impl Cluster {
             is_trust_unanswered: false,
             clocks: ClockStatus::default(),
             time: None,
-            date: None,
             time_origin: None,
             must_accept_clocks: false,
             event_ages: BTreeMap::new(),
@@ -528,7 +519,6 @@ impl Cluster {
                 Effect::Events(change) => self.change_events(host, change),
                 Effect::Hot(partition) => self.observations.push_back(Observation::Hot(partition)),
                 Effect::Clocks(status) => process.clocks = status,
-                Effect::CallersTime(_) => {}
                 Effect::Compaction { from: to, progress } => {
                     let progress = process.events.hear_progress(to, progress);
                     if !progress.is_empty() {
@@ -546,11 +536,9 @@ impl Cluster {
                 | Effect::StagingRoom(..)
                 | Effect::StagedBytes(_) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
-                Effect::Time { now: time, age, date, origin, .. } => {
+                Effect::Time { now: time, age, origin, .. } => {
                     self.note_doubt(host);
                     self.running(host).time_origin = Some(origin);
-                    self.running(host).date =
-                        Some((date, self.uptime(host) - kore_model::Instant(0)));
                     let (now, heartbeats) = (self.now(), self[host].heartbeats);
                     self.running(host).time = Some((time, now));
                     self.note_doubt(host);

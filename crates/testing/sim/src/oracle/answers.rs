@@ -65,7 +65,7 @@ fn check_age(
         RequestId::Generated(generated_id) => {
             Some(generated_id.created() + history.shape.settings.id_window)
         }
-        RequestId::Chosen { .. } => None,
+        RequestId::Chosen { first_sent, keep, .. } => first_sent.map(|sent| sent + *keep),
     };
     let decided = operation.committed_by().or(operation.final_outcome.as_ref().map(|it| it.0));
     let (decided, Shape { wrong_clock, clock_jumps, .. }) =

@@ -42,7 +42,7 @@ impl Story {
     }
 
     fn batch(&mut self, batch: Batch, from: u64, to: u64, answer: Response) -> OperationId {
-        let id = RequestId::chosen(self.0.next_id().label(0), FOR_EVER);
+        let id = RequestId::undated(self.0.next_id().label(0), FOR_EVER);
         self.call(Request::Batch(batch.with_id(id)), from, to, answer)
     }
 

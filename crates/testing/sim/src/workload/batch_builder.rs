@@ -83,7 +83,8 @@ impl BatchBuilder<'_> {
         let anywhere = PartitionId(rng.within(0..self.catalog.partitions));
         let (created, partition) = match rng.within(0..100) {
             0..3 if !recent_ids.is_empty() => return rng.pick(recent_ids),
-            0..25 => return RequestId::chosen(self.id.label(0), FOR_EVER),
+            0..10 => return RequestId::undated(self.id.label(0), FOR_EVER),
+            10..25 => return RequestId::chosen(self.id.label(0), wall_clock(now), FOR_EVER),
             25..28 => {
                 let age = *id_window + rng.millis(1..20_000) - Duration::from_millis(500);
                 (Timestamp(wall_clock(now).0 - age.as_millis() as u64), home)

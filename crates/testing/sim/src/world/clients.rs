@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kore_client::policy::{ClientTask, Dispatcher, Effect, Input};
 use kore_control::{ClusterMap, GroupId, MetadataProposal};
-use kore_model::{CopyDate, Instant, NodeId, PartitionId, Response};
+use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{Incarnation, Job};
 use kore_wire::CallOptions;
 use tracing::debug;
@@ -101,7 +101,6 @@ impl Clients {
         };
         let mut all: Vec<_> = (0..shape.clients).map(client).collect();
         for Client { dispatcher, .. } in &mut all {
-            dispatcher.learn_date(Instant(0), CopyDate::new(0, wall_clock(Time::ZERO)));
             for node in (1..=NODE_IDS_MAX).map(NodeId) {
                 let input = Input::Capacity { node, has_spare: shape.fast_gets };
                 dispatcher.step(Instant(0), input, &mut Vec::new());
@@ -395,17 +394,10 @@ impl World {
             ClientRequest::Call {
                 number,
                 operation,
-                options: CallOptions { timeout, coordinator, date, .. },
+                options: CallOptions { timeout, coordinator, .. },
                 ..
             } => {
-                self.admit(
-                    host,
-                    operation,
-                    coordinator,
-                    date,
-                    timeout,
-                    Some(ReturnPath(route, number)),
-                );
+                self.admit(host, operation, coordinator, timeout, Some(ReturnPath(route, number)));
             }
             ClientRequest::AlterCluster { number, proposal, timeout } => {
                 let caller = self.cluster.submit(host, Job::alter_cluster(proposal), timeout);

@@ -250,7 +250,7 @@ impl World {
     /// Commits one new batch, with an event on every partition.
     fn commit_everywhere(&mut self) -> Judgement {
         let id = self.history.next_id();
-        let mut batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER));
+        let mut batch = Batch::new().with_id(RequestId::undated(id.label(0), FOR_EVER));
         batch.events.extend((0..self.cluster.map().settings.partitions).map(|partition| Append {
             stream: STREAM.into(),
             partition: Some(StreamPartition(partition)),

@@ -367,7 +367,7 @@ fn nodes<const N: usize>(numbers: [u32; N]) -> BTreeSet<NodeId> {
 fn write(world: &mut World, times: usize) -> Judgement {
     for _ in 0..times {
         let label = world.history.next_id().label(0);
-        let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
         let batch = batch.put(Key::new(TABLE, label.clone()), "v");
         let batch = batch.append(STREAM, Event::new(label.clone(), label));
         let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;

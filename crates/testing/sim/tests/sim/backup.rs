@@ -43,7 +43,8 @@ fn disk_snapshots_from_different_moments_tear_a_batch_which_is_reported_until_it
     let (id, catalog) = (world.history.next_id(), &world.cluster.map().catalog);
     let mut keys = (0..).map(|number: u32| Key::new(TABLE, number.to_string()));
     let key = keys.find(|key| catalog.partition_of_row(key).0 == 0).unwrap();
-    let mut batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER)).put(key, "paid");
+    let mut batch =
+        Batch::new().with_id(RequestId::undated(id.label(0), FOR_EVER)).put(key, "paid");
     let (partition, event) = (Some(StreamPartition(3)), Event::new("merchant", id.label(0)));
     batch.events.push(Append { stream: STREAM.into(), partition, event });
     world.call(Request::Batch(batch), CALL_TIMEOUT)?;
@@ -122,7 +123,7 @@ fn with_one_truncated_replica() -> Judgement<(World, HostId)> {
     });
     for _ in 0..60 {
         let label = world.history.next_id().label(0);
-        let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
         let batch = batch.put(Key::new(TABLE, label.clone()), label);
         let operation = world.history.begin(Request::Batch(batch));
         world.send_copy(host, operation, CALL_TIMEOUT);

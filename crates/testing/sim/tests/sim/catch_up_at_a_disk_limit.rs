@@ -29,7 +29,7 @@ fn a_follower_at_its_disk_limit_installs_a_snapshot_that_is_smaller_than_its_sta
 
         let name = story.world.history.next_id().label(0);
         let deletes = (1..ROWS).map(|row| story.key(row)).fold(Batch::new(), Batch::delete);
-        let deletes = deletes.with_id(RequestId::chosen(name, FOR_EVER));
+        let deletes = deletes.with_id(RequestId::undated(name, FOR_EVER));
         story.world.call(Request::Batch(deletes), CALL_TIMEOUT)?;
         story.run_until("B has saved what is left", |story| {
             let held = story.replica(b);

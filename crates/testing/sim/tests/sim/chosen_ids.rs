@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{
-    Add, Batch, CopyDate, Expect, Key, PartitionId, RaftGroupId, Request, RequestId, Response,
-    limits,
+    Add, Batch, Expect, Key, PartitionId, RaftGroupId, Request, RequestId, Response, Timestamp,
+    UnknownOutcome, limits,
 };
 use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, OperationId, Shape, TABLE, World};
 
@@ -20,29 +20,36 @@ fn a_copy_that_arrives_after_its_ids_time_is_not_applied() -> Judgement {
     for (home, has_condition) in (0..3).flat_map(|home| [(home, false), (home, true)]) {
         let mut world = World::new(Shape::plain(3, 3), 0)?;
         world.run_for(3 * SECOND)?;
-        let mut batch = Batch { home: Some(PartitionId(home)), ..payment() };
+        let mut batch = Batch { home: Some(PartitionId(home)), ..payment(now(&world), KEEP) };
         if has_condition {
             batch = batch.expect(key(), Expect::Absent);
         }
-        let (date, operation) = (date_of(&world), commit(&mut world, batch)?);
+        let operation = commit(&mut world, batch)?;
         world.run_for(KEEP + 5 * SECOND)?;
-        is_refused(&mut world, operation, home, date)?;
+        is_too_old(&mut world, operation, home)?;
         assert_eq!(balance(&mut world)?, "1");
     }
     Ok(())
 }
 
-/// The application calls again, well within the ID's time. That call's date is later than the commit.
+/// The application calls again, well within the ID's time, and gives a later date.
 #[test]
-fn a_late_copy_of_a_later_call_is_not_applied_after_its_ids_time() -> Judgement {
-    let (mut world, keep) = (cluster()?, 400 * SECOND);
-    let payment = payment().with_id(RequestId::chosen("pay/7".into(), keep));
-    let operation = commit(&mut world, payment)?;
-    world.run_for(keep - limits::COPY_DELAY - SECOND)?;
-    let date = date_of(&world);
-    world.run_for(limits::COPY_DELAY + 2 * SECOND)?;
-    is_refused(&mut world, operation, 0, date)?;
-    assert_eq!(balance(&mut world)?, "1");
+fn a_late_copy_of_a_replay_with_a_later_date_is_not_applied() -> Judgement {
+    for home in 0..3 {
+        let mut world = World::new(Shape::plain(3, 3), 0)?;
+        world.run_for(3 * SECOND)?;
+        let pay =
+            |world: &World| Batch { home: Some(PartitionId(home)), ..payment(now(world), KEEP) };
+        let first = pay(&world);
+        commit(&mut world, first)?;
+        world.run_for(KEEP / 2)?;
+        let later = pay(&world);
+        let operation = commit(&mut world, later)?;
+        world.run_for(KEEP / 2 + 5 * SECOND)?;
+        let answer = send_copy(&mut world, operation, home)?;
+        assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
+        assert_eq!(balance(&mut world)?, "1");
+    }
     Ok(())
 }
 
@@ -50,8 +57,7 @@ fn a_late_copy_of_a_later_call_is_not_applied_after_its_ids_time() -> Judgement 
 #[test]
 fn a_call_in_doubt_commits_after_an_outage_of_minutes() -> Judgement {
     let mut world = cluster()?;
-    let payment = payment().with_id(RequestId::chosen("pay/7".into(), 3600 * SECOND));
-    let operation = world.history.begin(Request::Batch(payment));
+    let operation = world.history.begin(Request::Batch(payment(now(&world), 3600 * SECOND)));
     run(&mut world, "first", KEEP, Batch::new().put(key(), "0"))?;
     world.cluster.hosts().for_each(|host| world.cluster.pause(host));
     let call = world.begin_call(0, operation, 600 * SECOND);
@@ -68,56 +74,55 @@ fn a_call_in_doubt_commits_after_an_outage_of_minutes() -> Judgement {
 #[test]
 fn a_copy_from_before_the_time_was_set_back_is_not_applied() -> Judgement {
     let mut world = cluster()?;
-    let (date, operation) = (date_of(&world), commit(&mut world, payment())?);
+    let payment = payment(now(&world), KEEP);
+    let operation = commit(&mut world, payment)?;
     world.cluster.hosts().for_each(|host| world.cluster.set_clock(host, -125_000));
     world.run_for(SECOND)?;
     world.cluster.accept_clocks(HostId(0));
     world.run_for(KEEP + 5 * SECOND)?;
-    is_refused(&mut world, operation, 0, date)?;
-
-    // The library's own date is from before, too. It asks for another.
-    commit(&mut world, payment())?;
-    assert_eq!(balance(&mut world)?, "2");
-    Ok(())
-}
-
-#[test]
-fn a_date_that_is_ahead_is_refused_or_keeps_its_id_for_longer() -> Judgement {
-    // The ID's time is short, so that a copy may be as old as that.
-    let (mut world, keep) = (cluster()?, 60 * SECOND);
-    let payment = payment().with_id(RequestId::chosen("pay/7".into(), keep));
-    let (date, operation) = (date_of(&world), world.history.begin(Request::Batch(payment)));
-    is_refused(&mut world, operation, 0, date + keep)?;
-    let date = date_of(&world) + SECOND * 9 / 10;
-    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-    world.send_dated_copy(leader, operation, date);
-    world.run_for(keep + SECOND * 6 / 10)?;
-    world.send_dated_copy(leader, operation, date);
-    world.run_for(SECOND)?;
+    is_too_old(&mut world, operation, 0)?;
     assert_eq!(balance(&mut world)?, "1");
     Ok(())
 }
 
-fn payment() -> Batch {
-    Batch::new().add(key(), Add::unbounded(1)).with_id(RequestId::chosen("pay/7".into(), KEEP))
+#[test]
+fn a_date_that_is_ahead_keeps_its_id_for_longer() -> Judgement {
+    let mut world = cluster()?;
+    let payment = payment(now(&world) + KEEP, KEEP);
+    let operation = commit(&mut world, payment)?;
+    world.run_for(2 * KEEP - 5 * SECOND)?;
+    let answer = send_copy(&mut world, operation, 0)?;
+    assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
+    world.run_for(10 * SECOND)?;
+    is_too_old(&mut world, operation, 0)?;
+    assert_eq!(balance(&mut world)?, "1");
+    Ok(())
 }
 
-fn date_of(world: &World) -> CopyDate {
-    world.cluster.describe(HostId(0), 0).and_then(|it| it.date).expect("the time is known")
+fn payment(first_sent: Timestamp, keep: Duration) -> Batch {
+    let id = RequestId::chosen("pay/7".into(), first_sent, keep);
+    Batch::new().add(key(), Add::unbounded(1)).with_id(id)
+}
+
+fn now(world: &World) -> Timestamp {
+    kore_sim::wall_clock(world.now())
 }
 
 fn commit(world: &mut World, batch: Batch) -> Judgement<OperationId> {
     let operation = world.history.begin(Request::Batch(batch));
     let call = world.begin_call(0, operation, CALL_TIMEOUT);
-    assert!(matches!(world.finish(call)?, Response::Final(Ok(_))));
+    assert!(matches!(world.finish(call)?.ignoring_replay(), Response::Final(Ok(_))));
     Ok(operation)
 }
 
-fn is_refused(world: &mut World, operation: OperationId, home: u32, date: CopyDate) -> Judgement {
-    world.send_dated_copy(world.cluster.leaders(RaftGroupId(home).into())[0], operation, date);
+fn send_copy(world: &mut World, operation: OperationId, home: u32) -> Judgement<Option<Response>> {
+    world.send_copy(world.cluster.leaders(RaftGroupId(home).into())[0], operation, CALL_TIMEOUT);
     world.run_for(SECOND)?;
-    let answer = world.history.last_answer(operation);
-    assert!(matches!(answer, Some(Response::NotAttempted(_))), "{answer:?}");
+    Ok(world.history.last_answer(operation).cloned())
+}
+
+fn is_too_old(world: &mut World, operation: OperationId, home: u32) -> Judgement {
+    assert_eq!(send_copy(world, operation, home)?, Some(Response::Unknown(UnknownOutcome::TooOld)));
     Ok(())
 }
 
@@ -203,49 +208,8 @@ fn an_id_whose_call_may_go_on_is_not_given_up_after_a_leap_of_time() -> Judgemen
     Ok(())
 }
 
-/// The call never heard of its commit. Its later copies trail the present, so they are never 2 minutes old.
-#[test]
-fn a_long_calls_copy_is_not_applied_after_its_id_was_given_up() -> Judgement {
-    let mut world = cluster()?;
-    let payment = payment().with_id(RequestId::chosen("pay/7".into(), 3600 * SECOND));
-    let (first, operation) = (date_of(&world), commit(&mut world, payment)?);
-    forget(&mut world, Forget::Ids, 1800 * SECOND)?;
-    world.run_for(limits::COPY_DELAY + limits::TIMEOUT + 10 * SECOND)?;
-    let date = first.for_later_copy(date_of(&world), 3600 * SECOND);
-    is_refused(&mut world, operation, 0, date)?;
-    assert_eq!(balance(&mut world)?, "1");
-
-    // The order has not concerned IDs that are kept for less.
-    let other = Batch::new().add(key(), Add::unbounded(10));
-    let other = other.with_id(RequestId::chosen("pay/8".into(), 600 * SECOND));
-    let operation = world.history.begin(Request::Batch(other));
-    world.send_dated_copy(world.cluster.leaders(RaftGroupId(0).into())[0], operation, date);
-    world.run_for(SECOND)?;
-    assert_eq!(balance(&mut world)?, "11");
-    Ok(())
-}
-
-/// Cluster time leaves out a stop that is in doubt, and the caller's date does not.
-#[test]
-fn a_copy_is_not_applied_after_its_id_was_given_up_though_its_date_is_ahead() -> Judgement {
-    let mut world = cluster()?;
-    let payment = payment().with_id(RequestId::chosen("pay/7".into(), 3600 * SECOND));
-    let (began, first) = (world.now(), date_of(&world));
-    let operation = commit(&mut world, payment)?;
-    forget(&mut world, Forget::Ids, 1800 * SECOND)?;
-    world.run_for(limits::COPY_DELAY + limits::TIMEOUT + 10 * SECOND)?;
-    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
-    world.run_for(45 * SECOND)?;
-    world.cluster.hosts().for_each(|host| world.cluster.start(host));
-    assert_eq!(balance(&mut world)?, "1");
-    let date = first.for_later_copy(first + (world.now() - began), 3600 * SECOND);
-    is_refused(&mut world, operation, 0, date)?;
-    assert_eq!(balance(&mut world)?, "1");
-    Ok(())
-}
-
 fn run(world: &mut World, name: &'static str, keep: Duration, batch: Batch) -> Judgement<Response> {
-    world.call(Request::Batch(batch.with_id(RequestId::chosen(name.into(), keep))), CALL_TIMEOUT)
+    world.call(Request::Batch(batch.with_id(RequestId::undated(name.into(), keep))), CALL_TIMEOUT)
 }
 
 fn forget(world: &mut World, what: Forget, kept_longer_than: Duration) -> Judgement {

@@ -137,7 +137,7 @@ fn a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause() -> Judge
                 if is_cut { Delivery::Drop } else { Delivery::Pass }
             })
         };
-        let id = RequestId::chosen("lease".into(), MINUTE);
+        let id = RequestId::undated("lease".into(), MINUTE);
         let put = Batch::new().put_with_ttl(there.clone(), "", SECOND / 2).with_id(id);
         world.call(Request::Batch(put), CALL_TIMEOUT)?;
         world.run_for(Duration::from_millis(seed))?;

@@ -134,7 +134,7 @@ fn others_pass_waiting_requests(view: ScanView) -> Judgement {
         Request::Scan(Scan { view, ..scan }.into())
     };
     for _ in 0..40 {
-        let id = RequestId::chosen(world.history.next_id().label(0), HOUR);
+        let id = RequestId::undated(world.history.next_id().label(0), HOUR);
         let batch = Batch::new().expect(late.clone(), Expect::Present).put(other.clone(), "");
         for request in [scan("l"), Request::Get(late.clone()), Request::Batch(batch.with_id(id))] {
             let operation = world.history.begin(request);
@@ -162,7 +162,7 @@ fn with_a_late_key() -> Judgement<World> {
 }
 
 fn commit(world: &mut World, batch: Batch) -> Judgement {
-    let id = RequestId::chosen(world.history.next_id().label(0), HOUR);
+    let id = RequestId::undated(world.history.next_id().label(0), HOUR);
     let answer = world.call(Request::Batch(batch.with_id(id)), CALL_TIMEOUT);
     answer.map(|it| assert!(matches!(it, Response::Final(Ok(_))), "{it:?}"))
 }

@@ -151,7 +151,7 @@ fn a_woken_leader_that_is_cut_off_and_dies_much_later_shortens_no_lifetime() -> 
         let (made, answer) = (world.now(), world.ask(leader, claim(), CALL_TIMEOUT)?);
         world.run_for(woke + 15 * SECOND - world.now())?;
         let last = Batch::new().put(Key::new(TABLE, "last"), "");
-        let last = last.with_id(RequestId::chosen("last".into(), MINUTE));
+        let last = last.with_id(RequestId::undated("last".into(), MINUTE));
         world.ask(leader, Request::Batch(last), CALL_TIMEOUT)?;
         world.cluster.kill(leader);
         world.cluster.network.heal();
@@ -306,7 +306,7 @@ fn a_counter_whose_deletion_is_delayed_keeps_the_delay_through_adds_and_restarts
     paused.into_iter().for_each(|host| world.cluster.cut_power(host));
     paused.into_iter().for_each(|host| world.cluster.start(host));
     for _ in 0..100 {
-        let id = RequestId::chosen(world.history.next_id().label(0), HOUR);
+        let id = RequestId::undated(world.history.next_id().label(0), HOUR);
         let add = Batch::new().add(Key::new(TABLE, "lease"), Add::unbounded(1)).with_id(id);
         let add = add.put(Key::new(TABLE, "filler"), vec![0; 1000]);
         let answer = world.call(Request::Batch(add), CALL_TIMEOUT)?;
@@ -415,7 +415,7 @@ fn a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies
 fn a_key_that_is_put_between_two_pauses_does_not_wait() -> Judgement {
     let mut world = World::new(Shape::plain(7, 1), 0)?;
     let put_as_they_wake = |world: &mut World, name: &'static str| {
-        let ([leader, _], id) = (pause_a_majority(world)?, RequestId::chosen(name.into(), HOUR));
+        let ([leader, _], id) = (pause_a_majority(world)?, RequestId::undated(name.into(), HOUR));
         let batch = Batch::new().put_with_ttl(Key::new(TABLE, name), "", HOUR).with_id(id);
         world.ask(leader, Request::Batch(batch), CALL_TIMEOUT)?;
         world.run_for(5 * SECOND)?;

@@ -97,7 +97,7 @@ fn a_weekend_ages_no_request_id_and_no_producers_row() -> Judgement {
     let batches = [
         Batch::new()
             .put(Key::new(TABLE, "chosen"), "")
-            .with_id(RequestId::chosen("id".into(), MINUTE)),
+            .with_id(RequestId::undated("id".into(), MINUTE)),
         Batch::new().put_with_ttl(producer.clone(), "", MINUTE).with_id(generated),
     ];
     let requests: Vec<_> =

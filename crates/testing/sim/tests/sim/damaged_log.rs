@@ -49,7 +49,7 @@ fn write(world: &mut World) -> Judgement {
     for row in 0..20 {
         let label = world.history.next_id().label(0);
         let batch = Batch::new().put(Key::new(TABLE, format!("row/{row}")), label.clone());
-        let batch = batch.with_id(RequestId::chosen(label, FOR_EVER));
+        let batch = batch.with_id(RequestId::undated(label, FOR_EVER));
         let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     }

@@ -24,7 +24,7 @@ fn a_call_that_is_ended_early_is_not_attempted_only_if_it_never_commits() -> Jud
                 let name = world.history.next_id().label(0);
                 let key = Key::new(TABLE, name.clone());
                 let batch = Batch::new().put(key.clone(), name.clone());
-                let batch = batch.with_id(RequestId::chosen(name, FOR_EVER));
+                let batch = batch.with_id(RequestId::undated(name, FOR_EVER));
                 let operation = world.history.begin(Request::Batch(batch));
                 let call = world.begin_call(0, operation, CALL_TIMEOUT);
                 if step == 0 {

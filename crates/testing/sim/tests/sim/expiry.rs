@@ -48,7 +48,7 @@ fn key_on(world: &World, partition: u32) -> Key {
 }
 
 fn with_id(world: &World, batch: Batch) -> Batch {
-    batch.with_id(RequestId::chosen(world.history.next_id().label(0), 3600 * SECOND))
+    batch.with_id(RequestId::undated(world.history.next_id().label(0), 3600 * SECOND))
 }
 
 fn commit(world: &mut World, batch: Batch) -> Judgement {

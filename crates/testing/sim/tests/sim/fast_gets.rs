@@ -35,7 +35,7 @@ fn start(nodes: u32) -> Judgement<(World, Bytes)> {
 
 fn put_at(world: &mut World, leader: HostId) -> Judgement<Bytes> {
     let label = world.history.next_id().label(0);
-    let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+    let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
     let put = Request::Batch(batch.put(Key::new(TABLE, "key"), label.clone()));
     let response = world.ask(leader, put, CALL_TIMEOUT)?;
     assert!(matches!(response, Some(Response::Final(Ok(_)))), "{response:?}");

@@ -110,7 +110,7 @@ impl Story {
         let events = vec![Append { stream: STREAM.into(), partition: Some(home), event }];
         let batch = Batch { events, ..Batch::new() }
             .commit_offsets(progress)
-            .with_id(RequestId::chosen(label, FOR_EVER));
+            .with_id(RequestId::undated(label, FOR_EVER));
         let operation = world.history.begin(kore_model::Request::Batch(batch));
         world.begin_call(0, operation, CALL_TIMEOUT);
         world.run_for(Duration::from_millis(50))
@@ -360,7 +360,7 @@ fn a_kafka_member_commits_offsets_in_a_batch_for_as_long_as_it_owns_the_partitio
             stream: STREAM.into(),
             partitions,
         };
-        let id = RequestId::chosen(to.to_string().into(), FOR_EVER);
+        let id = RequestId::undated(to.to_string().into(), FOR_EVER);
         story.0.call(
             kore_model::Request::Batch(Batch::new().commit_offsets(progress).with_id(id)),
             CALL_TIMEOUT,

@@ -310,7 +310,7 @@ fn recovers(world: &mut World) -> Judgement {
 
 fn put(world: &mut World) -> Judgement {
     let name = format!("{:?}", world.now());
-    let id = RequestId::chosen(name.clone().into(), FOR_EVER);
+    let id = RequestId::undated(name.clone().into(), FOR_EVER);
     let batch = Batch::new().put(Key::new(TABLE, name), "value").with_id(id);
     let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");

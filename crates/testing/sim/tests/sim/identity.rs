@@ -22,7 +22,7 @@ const A_WHILE: Duration = Duration::from_secs(5);
 
 fn claim(world: &World, key: &'static str) -> Request {
     let (id, key) = (world.history.next_id(), Key::new(TABLE, key));
-    let batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER));
+    let batch = Batch::new().with_id(RequestId::undated(id.label(0), FOR_EVER));
     Request::Batch(batch.expect(key.clone(), Expect::Absent).put(key, id.label(0)))
 }
 
@@ -266,7 +266,7 @@ fn a_kept_voter_that_installs_a_snapshot_forms_no_majority_with_a_clones_origina
     start_move(&mut world, [6, 8, 9])?;
     world.run_for(A_WHILE)?;
     for _ in 0..30 {
-        let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+        let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
         let put = Batch::new().with_id(id).put(Key::new(TABLE, "large"), vec![0; 10_000]);
         world.ask(F, Request::Batch(put), A_WHILE)?;
     }

@@ -196,7 +196,7 @@ impl Story {
 
     pub fn put_within(&mut self, key: Key, timeout: Duration) -> Judgement<Response> {
         let name = self.world.history.next_id().label(0);
-        let batch = Batch::new().with_id(RequestId::chosen(name, FOR_EVER));
+        let batch = Batch::new().with_id(RequestId::undated(name, FOR_EVER));
         self.world.call(Request::Batch(batch.put(key, value(self.writes))), timeout)
     }
 

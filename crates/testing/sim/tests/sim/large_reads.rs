@@ -65,7 +65,7 @@ fn a_batch_that_reads_too_much_is_aborted_though_its_ids_partition_has_no_room()
     let mut world = cluster_of(1, limits::VALUE_BYTES)?;
     for at in PARTITIONS - 3..PARTITIONS {
         let (name, routing_key) = ("all".into(), Some(key(&world, at).bytes));
-        let id = RequestId::Chosen { name, routing_key, keep: FOR_EVER };
+        let id = RequestId::Chosen { name, routing_key, first_sent: None, keep: FOR_EVER };
         let batch = batch(&world, 1..PARTITIONS).with_id(id.clone());
         let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
         assert_eq!(response, Response::Final(Err(AbortReason::ReadsTooLarge)));
@@ -100,7 +100,7 @@ fn faults_abort_no_legal_batch_and_leak_no_room() -> Judgement {
             world.begin_call(0, readers[readers.len() - 1], CALL_TIMEOUT);
 
             let value = vec![7; if (round + home) % 2 == 0 { 1 } else { BYTES }];
-            let id = RequestId::chosen(format!("{round}/{home}").into(), FOR_EVER);
+            let id = RequestId::undated(format!("{round}/{home}").into(), FOR_EVER);
             let put = Batch::new().put(key(&world, 6 + (round + 2 * home) % 12), value).with_id(id);
             let put =
                 world.history.begin(Request::Batch(Batch { home: Some(PartitionId(home)), ..put }));
@@ -152,7 +152,7 @@ fn cluster_of(nodes: u32, bytes: usize) -> Judgement<World> {
     world.run_for(Duration::from_secs(3))?;
     for partition in 0..PARTITIONS {
         let key = key(&world, partition);
-        let id = RequestId::chosen(key.bytes.clone(), FOR_EVER);
+        let id = RequestId::undated(key.bytes.clone(), FOR_EVER);
         world
             .call(Request::Batch(Batch::new().put(key, value.clone()).with_id(id)), CALL_TIMEOUT)?;
     }

@@ -174,8 +174,12 @@ fn put_both(world: &World) -> (Request, [Key; 2]) {
     let label = world.history.next_id().label(0);
     let put = |batch: Batch, key: &Key| batch.put_with_ttl(key.clone(), label.clone(), TTL);
     let batch = keys.iter().fold(Batch { home: Some(HOME), ..Batch::new() }, put);
-    let id =
-        RequestId::Chosen { name: label, routing_key: Some(keys[0].bytes.clone()), keep: HOUR };
+    let id = RequestId::Chosen {
+        name: label,
+        routing_key: Some(keys[0].bytes.clone()),
+        first_sent: None,
+        keep: HOUR,
+    };
     (Request::Batch(batch.with_id(id)), keys)
 }
 

@@ -58,6 +58,6 @@ fn put(nth: usize) -> Request {
     let names = (0..).map(|n| Key::new(TABLE, format!("{nth}/{n}")));
     let key = names.into_iter().find(|key| Catalog::new(2).partition_of_row(key) == LATE);
     let batch = Batch::new().put(key.expect("some key fits"), vec![7; limits::VALUE_BYTES]);
-    let id = RequestId::chosen(nth.to_string().into(), FOR_EVER);
+    let id = RequestId::undated(nth.to_string().into(), FOR_EVER);
     Request::Batch(Batch { home: Some(HOME), ..batch.with_id(id) })
 }

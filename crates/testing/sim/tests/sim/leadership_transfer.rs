@@ -85,7 +85,7 @@ fn no_batch_waits_for_a_timer(shape: Shape) -> Judgement {
 fn three_keys(name: Bytes) -> Request {
     let keys = [0, 1, 2].map(|nth| Key::new(TABLE, format!("{name:?}{nth}")));
     let batch = keys.into_iter().fold(Batch::new(), |batch, key| batch.put(key, name.clone()));
-    Request::Batch(batch.with_id(RequestId::chosen(name, FOR_EVER)))
+    Request::Batch(batch.with_id(RequestId::undated(name, FOR_EVER)))
 }
 
 fn a_transfers_its_leadership(trouble: fn(&mut Cluster)) -> Judgement {

@@ -26,7 +26,7 @@ pub fn accept(world: &mut World) -> Judgement {
 
 /// A leader that is paused just after this logs a put with a TTL as it wakes, by its old time.
 pub fn begin_a_put(world: &mut World) -> Judgement {
-    let id = RequestId::chosen(world.history.next_id().label(0), SECOND);
+    let id = RequestId::undated(world.history.next_id().label(0), SECOND);
     let put = Batch::new().put_with_ttl(Key::new(TABLE, "brief"), "", SECOND / 1000).with_id(id);
     let operation = world.history.begin(Request::Batch(put));
     world.send_copy(world.cluster.leaders(RaftGroupId(0).into())[0], operation, CALL_TIMEOUT);
@@ -170,7 +170,7 @@ pub fn put_dated(
 /// Whether a get and a batch both decline to say if the key is there.
 pub fn waits(world: &mut World, name: &'static str) -> Judgement<bool> {
     let key = Key::new(TABLE, name);
-    let id = RequestId::chosen(world.history.next_id().label(0), HOUR);
+    let id = RequestId::undated(world.history.next_id().label(0), HOUR);
     let batch = Batch::new().expect(key.clone(), Expect::Present).delete(key.clone()).with_id(id);
     let answers =
         [world.call(Request::Get(key), SECOND)?, world.call(Request::Batch(batch), SECOND)?];
@@ -179,7 +179,7 @@ pub fn waits(world: &mut World, name: &'static str) -> Judgement<bool> {
 
 /// A batch that takes a lease for a minute, under a chosen ID that is kept as long.
 pub fn claim() -> Request {
-    let id = RequestId::chosen("claim".into(), MINUTE);
+    let id = RequestId::undated("claim".into(), MINUTE);
     Request::Batch(Batch::new().put_with_ttl(Key::new(TABLE, "lease"), "0", MINUTE).with_id(id))
 }
 

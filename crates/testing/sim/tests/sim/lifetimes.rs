@@ -79,7 +79,12 @@ fn put(world: &mut World, rng: &mut impl Rng) -> Judgement<Vec<Lease>> {
     for _ in 0..6 {
         let (name, ttl) = (world.history.next_id().label(0), SECOND * rng.random_range(2..70));
         let (key, sent) = (Key::new(TABLE, name.clone()), world.now());
-        let id = RequestId::Chosen { routing_key: Some(name.clone()), name, keep: 3600 * SECOND };
+        let id = RequestId::Chosen {
+            routing_key: Some(name.clone()),
+            name,
+            first_sent: None,
+            keep: 3600 * SECOND,
+        };
         let batch = Batch::new().put_with_ttl(key.clone(), "", ttl).with_id(id);
         if let Response::Final(Ok(_)) = world.call(Request::Batch(batch), CALL_TIMEOUT)? {
             leases.push(Lease { key, from: sent + ttl, to: world.now() + ttl });

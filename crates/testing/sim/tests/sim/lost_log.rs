@@ -265,7 +265,8 @@ fn old_copies_of_all_the_control_voters_drop_no_table_that_other_nodes_have() ->
             create(&mut world, format!("ledger{nth}"))?;
         }
         let (key, label) = (Key::new("ledger0", "k"), world.history.next_id().label(0));
-        let put = Batch::new().with_id(RequestId::chosen(label, FOR_EVER)).put(key.clone(), "paid");
+        let put =
+            Batch::new().with_id(RequestId::undated(label, FOR_EVER)).put(key.clone(), "paid");
         let response = world.call(Request::Batch(put), CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
 
@@ -345,7 +346,7 @@ fn pay_without_the_third(world: &mut World) -> Judgement {
 fn commit(world: &mut World, status: &'static str) -> Judgement {
     let label = world.history.next_id().label(0);
     let batch = Batch::new().put(order(), status).append(STREAM, Event::new("m", label.clone()));
-    let batch = batch.with_id(RequestId::chosen(label, FOR_EVER));
+    let batch = batch.with_id(RequestId::undated(label, FOR_EVER));
     let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(())

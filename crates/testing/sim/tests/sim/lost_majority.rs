@@ -213,7 +213,7 @@ fn a_batch_that_the_recovery_tears_is_listed_with_its_key() -> Judgement {
         _ => Delivery::Pass,
     });
     let batch = Batch::new().put(key_on(0), "torn").put(key_on(2), "torn");
-    let batch = batch.with_id(RequestId::chosen(world.history.next_id().label(0), FOR_EVER));
+    let batch = batch.with_id(RequestId::undated(world.history.next_id().label(0), FOR_EVER));
     let operation =
         world.history.begin(Request::Batch(Batch { home: Some(PartitionId(2)), ..batch }));
     world.begin_call(0, operation, CALL_TIMEOUT);
@@ -446,7 +446,7 @@ fn nodes<const N: usize>(numbers: [u32; N]) -> BTreeSet<NodeId> {
 fn write(world: &mut World, times: usize) -> Judgement {
     for _ in 0..times {
         let label = world.history.next_id().label(0);
-        let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
         let batch = batch.put(Key::new(TABLE, label.clone()), "v");
         let batch = batch.append(STREAM, Event::new(label.clone(), label));
         let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;

@@ -47,7 +47,7 @@ fn no_batch_commits_to_a_table_after_its_drop_is_acknowledged() -> Judgement {
         _ => Delivery::Pass,
     });
     let batch = Batch::new().put(key(TABLE, P0), "paid").put(key("t", P1), "paid");
-    let batch = Batch { home: Some(P0), ..batch.with_id(RequestId::chosen("a".into(), FOR_EVER)) };
+    let batch = Batch { home: Some(P0), ..batch.with_id(RequestId::undated("a".into(), FOR_EVER)) };
     let operation = world.history.begin(Request::Batch(batch));
     world.send_copy(world.cluster.leaders_of(P0)[0], operation, CALL_TIMEOUT);
     world.expect("the batch has voted", |world| !world.cluster.network.held.is_empty())?;
@@ -70,7 +70,7 @@ fn no_batch_commits_to_a_table_after_its_drop_is_acknowledged() -> Judgement {
 fn a_leader_with_an_old_map_aborts_no_batch_for_a_table_that_has_been_made_again() -> Judgement {
     let (mut world, leader) = with_a_leader_that_missed_the_remaking()?;
     let batch = Batch::new().put(key("t", P0), "paid");
-    let batch = Batch { home: Some(P0), ..batch.with_id(RequestId::chosen("a".into(), FOR_EVER)) };
+    let batch = Batch { home: Some(P0), ..batch.with_id(RequestId::undated("a".into(), FOR_EVER)) };
     let operation = world.history.begin(Request::Batch(batch));
     world.send_copy(leader, operation, CALL_TIMEOUT);
     world.expect("the leader answers", |world| !world.is_under_way(operation))?;

@@ -285,7 +285,7 @@ fn key() -> Key {
 }
 
 fn chosen(nth: u32) -> RequestId {
-    RequestId::chosen(nth.to_string().into(), FOR_EVER)
+    RequestId::undated(nth.to_string().into(), FOR_EVER)
 }
 
 fn generated(world: &World, nth: u32) -> RequestId {

@@ -46,7 +46,7 @@ pub fn order() -> Key {
 
 pub fn update(world: &World, status: &'static str) -> Request {
     let label = world.history.next_id().label(0);
-    let id = RequestId::chosen(label.clone(), FOR_EVER);
+    let id = RequestId::undated(label.clone(), FOR_EVER);
     let event = Event::new("merchant/1", label);
     Request::Batch(Batch::new().with_id(id).put(order(), status).append(STREAM, event))
 }

@@ -105,7 +105,7 @@ fn batch(world: &World, nth: usize) -> Request {
     });
     let mut names = (0..).map(|n| format!("{nth}/{n}"));
     let name = names.find(|name| catalog.partition_of_key(name.as_bytes()) == HOME);
-    let id = RequestId::chosen(name.expect("some name fits").into(), FOR_EVER);
+    let id = RequestId::undated(name.expect("some name fits").into(), FOR_EVER);
     Request::Batch(Batch { home: Some(HOME), ..batch.with_id(id) })
 }
 

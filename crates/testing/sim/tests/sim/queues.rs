@@ -157,7 +157,7 @@ fn batch(world: &World, home: u32, partition: u32, bytes: usize) -> Request {
     let (label, map) = (world.history.next_id().label(0), world.cluster.map());
     let on = |name: &String| map.catalog.partition_of_key(name.as_bytes()).0 == partition;
     let name = (0..).map(|n| format!("{label:?}/{n}")).find(on).expect("some key is there");
-    let batch = Batch::new().with_id(RequestId::chosen(name.clone().into(), FOR_EVER));
+    let batch = Batch::new().with_id(RequestId::undated(name.clone().into(), FOR_EVER));
     let batch = batch.put(Key::new(TABLE, name), vec![7; bytes]);
     Request::Batch(Batch { home: Some(PartitionId(home)), ..batch })
 }

@@ -31,7 +31,7 @@ fn a_full_stream_refuses_whole_batches_through_restarts_until_its_quota_is_lifte
             world.cluster.kill(host);
             world.run_for(A_WHILE)?;
             assert!(is_refused(&mut world, "refused")?, "seed {seed}, without {host}");
-            let id = RequestId::chosen(format!("beside/{host}").into(), FOR_EVER);
+            let id = RequestId::undated(format!("beside/{host}").into(), FOR_EVER);
             let put = Batch::new().with_id(id).put(Key::new(TABLE, "beside"), host.to_string());
             let response = world.call(Request::Batch(put), CALL_TIMEOUT)?;
             assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");

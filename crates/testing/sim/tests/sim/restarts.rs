@@ -587,7 +587,7 @@ fn a_large_partition_that_has_moved(seed: u64) -> Judgement<World> {
     shape.settings.replicas = 1;
     let mut world = an_order_that_is_pending(shape, seed)?;
     for nth in 0..30 {
-        let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+        let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
         let key = Key::new(TABLE, format!("large/{nth}"));
         let put = Batch::new().with_id(id).put(key, vec![nth; 100_000]);
         world.call(Request::Batch(put), CALL_TIMEOUT)?;

@@ -314,7 +314,7 @@ impl Reboot {
         rebooted.iter().for_each(|&host| start(&mut world.cluster, host));
 
         let label = world.history.next_id().label(0);
-        let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+        let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
         let batch = batch.append(TRIMMED, Event::new("", label));
         let append = world.history.begin(Request::Batch(batch));
         world.begin_call(0, append, 6 * CALL_TIMEOUT);
@@ -429,7 +429,7 @@ fn a_replica_that_restarts_or_is_replaced_keeps_an_event_no_longer() -> Judgemen
     story.world.run_for(15 * SECOND)?;
     // Puts push every event out of the log, since the note of a later one would cover the first.
     for _ in 0..60 {
-        let id = RequestId::chosen(story.world.history.next_id().label(0), FOR_EVER);
+        let id = RequestId::undated(story.world.history.next_id().label(0), FOR_EVER);
         let put = Batch::new().with_id(id).put(order(), vec![0; 1000]);
         story.world.call(Request::Batch(put), CALL_TIMEOUT)?;
     }
@@ -720,7 +720,7 @@ impl Story {
         }
         event.headers.push(Header { name: "filler".into(), value: Some(vec![0; 500].into()) });
         self.streams.get_mut(name).unwrap().events.push((event.clone(), self.world.now()));
-        let batch = Batch::new().with_id(RequestId::chosen(label, FOR_EVER)).append(name, event);
+        let batch = Batch::new().with_id(RequestId::undated(label, FOR_EVER)).append(name, event);
         let response = self.world.call(Request::Batch(batch), 6 * CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
         Ok(())

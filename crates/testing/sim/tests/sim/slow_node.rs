@@ -216,7 +216,7 @@ fn a_slow_follower_delays_no_write() -> Judgement {
 fn time_to_commit(world: &mut World, keys: &[&'static str]) -> Judgement<Duration> {
     let (name, began) = (world.history.next_id().label(0), world.now());
     let put = |batch: Batch, key: &&'static str| batch.put(Key::new(TABLE, *key), name.clone());
-    let batch = keys.iter().fold(Batch::new(), put).with_id(RequestId::chosen(name, FOR_EVER));
+    let batch = keys.iter().fold(Batch::new(), put).with_id(RequestId::undated(name, FOR_EVER));
     let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(world.now() - began)
@@ -233,7 +233,7 @@ fn a_returning_follower_is_sent_its_backlog_at_a_pace_and_then_gets_its_leaders(
     for nth in 0..400 {
         let value = Bytes::from(vec![0; 100 << 10]);
         let batch = Batch::new().put(Key::new(TABLE, format!("{}", nth % 30)), value);
-        let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+        let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
         world.call(Request::Batch(batch.with_id(id)), CALL_TIMEOUT)?;
     }
     world.run_for(SOON)?;

@@ -91,7 +91,7 @@ fn step(world: &mut World, id: u64, step: SnapshotStep) -> Judgement<SnapshotAns
 }
 
 fn begin_put(world: &mut World, key: Key) -> CallId {
-    let id = RequestId::chosen(world.history.next_id().label(0), 3600 * SECOND);
+    let id = RequestId::undated(world.history.next_id().label(0), 3600 * SECOND);
     let batch = Batch { home: Some(HOME), ..Batch::new().put(key, "v").with_id(id) };
     let operation = world.history.begin(Request::Batch(batch));
     world.begin_call(0, operation, CALL_TIMEOUT)

@@ -51,7 +51,7 @@ pub fn an_order_that_is_pending() -> Judgement<World> {
 pub fn nothing_is_answered(world: &mut World) -> Judgement {
     for _ in 0..10 {
         for host in [A, C] {
-            let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+            let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
             let write = Batch::new().with_id(id).delete(Key::new(TABLE, "other"));
             for request in [Request::Batch(write), Request::Get(order())] {
                 let response = world.ask(host, request, A_MOMENT)?;

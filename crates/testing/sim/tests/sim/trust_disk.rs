@@ -226,7 +226,7 @@ fn no_snapshot_is_taken_from_a_replica_that_has_diverged() -> Judgement {
     world.cluster.kill(C);
     write(&mut world, "shared", 2 * MANY)?;
     let copy = leave_c_behind(&mut world)?;
-    let batch = Batch::new().with_id(RequestId::chosen("lost".into(), FOR_EVER));
+    let batch = Batch::new().with_id(RequestId::undated("lost".into(), FOR_EVER));
     world.call(Request::Batch(batch.put(Key::new(TABLE, "lost"), "v")), CALL_TIMEOUT)?;
     write(&mut world, "lost", 2 * MANY)?;
     go_on_without_b(&mut world, &copy)?;
@@ -350,7 +350,7 @@ fn a_lone_node_takes_writes_wherever_damage_cut_its_log() -> Judgement {
         let serves = |world: &mut World| world.cluster.status(A).iter().all(|it| it.serving);
         assert!(world.run_until(2 * CALL_TIMEOUT, serves)?, "at {place}, it does not serve");
         create(&mut world, "new")?;
-        let (key, id) = (Key::new("new", "k"), RequestId::chosen("again".into(), FOR_EVER));
+        let (key, id) = (Key::new("new", "k"), RequestId::undated("again".into(), FOR_EVER));
         let put = Request::Batch(Batch::new().with_id(id).put(key.clone(), "v"));
         let response = world.call(put, CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Final(Ok(_))), "at {place}: {response:?}");

@@ -320,7 +320,7 @@ fn no_hole_is_filled_with_the_events_of_an_epoch_that_began_twice() -> Judgement
         let write = |world: &mut World, times| {
             (0..times).try_for_each(|_| {
                 let event = Event::new("k".repeat(500), world.history.next_id().label(0));
-                let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+                let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
                 let batch = Batch::new().with_id(id).append(STREAM, event);
                 let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
                 assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");

@@ -19,7 +19,7 @@ fn a_new_table_has_no_rows_of_a_table_that_was_lost_with_an_earlier_epoch() -> J
     [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
     trust(&mut world, [A, B])?;
     create(&mut world, "salaries")?;
-    let batch = Batch::new().with_id(RequestId::chosen("secret".into(), FOR_EVER));
+    let batch = Batch::new().with_id(RequestId::undated("secret".into(), FOR_EVER));
     world.call(Request::Batch(batch.put(Key::new("salaries", "k"), "secret")), CALL_TIMEOUT)?;
     write(&mut world, "saved", MANY)?;
 
@@ -237,7 +237,7 @@ fn a_partition_of_a_lost_history_takes_no_part_in_a_batch_of_the_new_one() -> Ju
         keys.find(|key| catalog.partition_of_row(key) == PartitionId(partition))
     };
     let (theirs, ours) = (key_on(0).unwrap(), key_on(2).unwrap());
-    let mut ids = (0..).map(|nth| RequestId::chosen(format!("pay-{nth}").into(), FOR_EVER));
+    let mut ids = (0..).map(|nth| RequestId::undated(format!("pay-{nth}").into(), FOR_EVER));
     let id = ids.find(|id| catalog.partition_of_id(id) == Ok(PartitionId(2))).unwrap();
     let batch = Batch::new().with_id(id).put(ours, "paid").put(theirs.clone(), "paid");
     let written = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
@@ -278,7 +278,7 @@ fn a_leader_with_a_lost_map_drops_no_new_table() -> Judgement {
     // A and C stop hearing each other, so B is elected once their leader falls silent.
     world.cluster.network.cut(A, C);
     for host in [A, C] {
-        let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+        let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
         world.call(Request::Batch(Batch::new().with_id(id).put(key(), "kept")), CALL_TIMEOUT)?;
         world.cluster.pause(host);
         world.run_for(10 * A_MOMENT)?;
@@ -316,7 +316,7 @@ fn create_with_the_same_skip(world: &mut World, name: &str, lost_epoch: u64) -> 
 }
 
 fn put(world: &mut World, table: &str) -> Judgement {
-    let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+    let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
     let batch = Batch::new().with_id(id).put(Key::new(table, "k"), "secret");
     let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{table}: {response:?}");

@@ -117,7 +117,7 @@ fn a_trusted_disk_goes_on_yielding_once_it_has_learned_of_the_move() -> Judgemen
     let (mut world, copies) = world()?;
     make_move(&mut world, [1, 2, 4])?;
     for _ in 0..40 {
-        let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+        let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
         let batch = Batch::new().with_id(id).put(Key::new(TABLE, "large"), vec![0; 100_000]);
         world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     }
@@ -411,7 +411,7 @@ fn replica(world: &mut World, host: HostId) -> LocalReplicaStatus {
 
 fn write(world: &mut World, value: &'static str) -> Judgement {
     let label = world.history.next_id().label(0);
-    let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+    let batch = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
     let batch = batch.put(Key::new(TABLE, "order"), value).append(STREAM, Event::new("k", label));
     let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{value}: {response:?}");

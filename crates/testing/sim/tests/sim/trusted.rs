@@ -72,7 +72,7 @@ pub fn key() -> Key {
 pub fn write(world: &mut World, value: &'static str, times: usize) -> Judgement {
     for _ in 0..times {
         let label = world.history.next_id().label(0);
-        let id = RequestId::chosen(label.clone(), FOR_EVER);
+        let id = RequestId::undated(label.clone(), FOR_EVER);
         let event = Event::new("k".repeat(500), label);
         let batch = Batch::new().with_id(id).put(key(), value).append(STREAM, event);
         let response = world.call(Request::Batch(batch), CALL_TIMEOUT)?;

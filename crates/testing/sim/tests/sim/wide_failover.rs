@@ -31,6 +31,7 @@ fn a_coordinator_elsewhere_does_not_wait_for_a_timer_when_a_participant_is_kille
             let id = RequestId::Chosen {
                 name,
                 routing_key: Some(keys[0].bytes.clone()),
+                first_sent: None,
                 keep: FOR_EVER,
             };
             let response = world.ask(home, Request::Batch(batch.with_id(id)), CALL_TIMEOUT)?;

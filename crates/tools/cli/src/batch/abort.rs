@@ -8,16 +8,6 @@ use crate::failure::{Failure, Kind};
 
 /// Explains the abort of a batch that has just been sent.
 pub fn explain(batch: &Batch, abort_reason: AbortReason) -> Failure {
-    if batch.first_sent.is_none()
-        && batch.id.as_ref().is_some_and(|id| id.may_hide_a_commit(&abort_reason, None))
-    {
-        return failure(batch, abort_reason)
-            .advise("The batch will not run from now on.")
-            .advise("If it was first sent longer ago than its --keep, it may have committed then.")
-            .advise(
-                "Before you send it under a new ID, ask `kore batch cancel` with --first-sent.",
-            );
-    }
     failure(batch, abort_reason)
         .advise("Nothing was written, and nothing ever will be under this request ID.")
         .advise("To try again, send the corrected batch under a new ID.")

@@ -3,18 +3,17 @@
 //! A batch that writes gets its ID before it is sent, so that whatever cuts the wait short, even
 //! Ctrl-C, the user is told how to find out what happened.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::future::join_all;
-use humantime::{format_duration, format_rfc3339_seconds};
+use humantime::format_duration;
 use kore_client::Client;
-use kore_model::{
-    Batch, Invalid, NotAttempted, Outcome, PartitionId, RequestId, Timestamp, UnknownOutcome,
-};
+use kore_model::{Batch, Invalid, NotAttempted, Outcome, PartitionId, RequestId, UnknownOutcome};
 use tokio::signal::ctrl_c;
 
+use super::abort;
+use super::chosen_id::Lifetime;
 use super::receipt::Committed;
-use super::{abort, parse_date};
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind, is_denied};
 use crate::output::{Output, note};
@@ -25,18 +24,12 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 // The flags that give a write its request ID. A doc comment here would become help text.
 #[derive(clap::Args)]
 pub struct Retry {
-    /// Apply at most once under this ID: one that an earlier attempt printed or, with --keep, any
-    /// name of your own
+    /// Apply at most once under this ID: one that an earlier attempt printed or, with --first-sent,
+    /// any name of your own
     #[arg(long, value_name = "ID", help_heading = "Retries")]
     request_id: Option<String>,
-    /// How long the cluster is to remember a name of your own, such as `24h`
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    #[arg(requires = "request_id", help_heading = "Retries")]
-    keep: Option<Duration>,
-    /// When a name of your own was first sent, so that a retry after its --keep is not applied again
-    #[arg(long, value_name = "DATE", value_parser = parse_date)]
-    #[arg(requires = "keep", help_heading = "Retries")]
-    first_sent: Option<Timestamp>,
+    #[command(flatten)]
+    lifetime: Lifetime,
 }
 
 impl Retry {
@@ -46,8 +39,8 @@ impl Retry {
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
-        let (given, began) = (self.id()?, SystemTime::now());
-        batch.first_sent = self.first_sent;
+        let given =
+            self.request_id.clone().map(|it| self.lifetime.id(it.into(), None)).transpose()?;
         let client = connection.open().await?;
         let mut may_redate = given.is_none();
         let (outcome, is_replay) = loop {
@@ -79,22 +72,9 @@ impl Retry {
                 .with_fact("replayed", true),
             Outcome::Aborted(why) => abort::explain(&batch, why).with_fact("replayed", false),
             Outcome::NotAttempted(refusal) => self.not_attempted(&client, refusal).await,
-            Outcome::Unknown(unknown_outcome) => {
-                unknown(&client, &batch, began, unknown_outcome).await
-            }
+            Outcome::Unknown(unknown_outcome) => unknown(&client, &batch, unknown_outcome).await,
         };
         Err(failure.with_fact("request_id", batch.id.map(|id| id.to_string())))
-    }
-
-    fn id(&self) -> Result<Option<RequestId>, Failure> {
-        let Some(text) = self.request_id.clone() else { return Ok(None) };
-        match (self.keep, text.parse()) {
-            (Some(keep), _) => Ok(Some(RequestId::chosen(text.into(), keep))),
-            (None, Ok(generated)) => Ok(Some(RequestId::Generated(generated))),
-            (None, Err(_)) => Err(Failure::usage(format!(
-                "`{text}` is a name of your own, so say how long to remember it with --keep"
-            ))),
-        }
     }
 
     async fn not_attempted(&self, client: &Client, refusal: NotAttempted) -> Failure {
@@ -113,12 +93,7 @@ impl Retry {
     }
 }
 
-async fn unknown(
-    client: &Client,
-    batch: &Batch,
-    began: SystemTime,
-    unknown_outcome: UnknownOutcome,
-) -> Failure {
+async fn unknown(client: &Client, batch: &Batch, unknown_outcome: UnknownOutcome) -> Failure {
     let Some(id) = &batch.id else { return kore_client::Error::Unknown(unknown_outcome).into() };
     let failure = Failure::new(Kind::Unknown, unknown_outcome);
     if unknown_outcome == UnknownOutcome::TooOld {
@@ -134,12 +109,12 @@ async fn unknown(
                 format_duration(map.settings.id_window)
             )
         }
-        RequestId::Chosen { .. } if batch.first_sent.is_some() => {
-            "Rerun with the same --request-id and --first-sent".into()
+        RequestId::Chosen { first_sent: Some(_), .. } => {
+            "Rerun with the same --request-id, --first-sent and --keep".into()
         }
-        RequestId::Chosen { .. } => format!(
-            "Rerun with the same --request-id and, if this was the first attempt, `--first-sent {}`",
-            format_rfc3339_seconds(began)
+        RequestId::Chosen { first_sent: None, keep, .. } => format!(
+            "Well within {} of the first attempt, rerun with the same --request-id",
+            format_duration(*keep)
         ),
     };
     let failure = failure

@@ -2,17 +2,17 @@
 //! been sent again: 0 only if it committed.
 
 use std::fmt;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use humantime::format_duration;
 use kore_client::{Error, Inspection};
 use kore_model::{
-    Batch, EventOffset, FinalOutcome, Receipt, RequestId, Timestamp, UnknownOutcome, Version,
-    WriteResult,
+    Batch, EventOffset, FinalOutcome, Receipt, RequestId, UnknownOutcome, Version, WriteResult,
 };
 use serde::Serialize;
 
-use super::{abort, parse_date};
+use super::abort;
+use super::chosen_id::Lifetime;
 use crate::connection::Connection;
 use crate::data::JsonBytes;
 use crate::failure::{CHECK_NODES, Failure, Kind};
@@ -23,45 +23,31 @@ pub enum Verb {
     /// Say whether the batch with this request ID committed. It changes nothing
     #[command(after_help = "\
 Example:
-  kore batch inspect transfer-5
+  kore batch inspect transfer-5 --first-sent 2026-03-01T09:30:00Z --keep 7d
 
 The exit code is 0 if it committed, 3 if it was aborted, and 5 if it has no outcome so far or is
 forgotten. Only 0 and 3 are final.")]
-    Inspect {
-        #[command(flatten)]
-        id: Id,
-        /// The ID is a name of your own, even though it has 32 hex digits
-        #[arg(long)]
-        chosen: bool,
-    },
+    Inspect(Id),
     /// Make sure that the batch with this request ID does not commit, unless it already has
     #[command(after_help = "\
 Example:
-  kore batch cancel transfer-5 --keep 7d --first-sent 2026-03-01T09:30:00Z
+  kore batch cancel transfer-5 --first-sent 2026-03-01T09:30:00Z --keep 7d
 
 The exit code is 0 if the batch had committed, 3 if it never ran and never will, and 5 if it may have
-run and been forgotten. A name of your own is forgotten after its --keep, so it needs --first-sent
-to get 3.")]
-    Cancel {
-        #[command(flatten)]
-        id: Id,
-        /// For a name of your own: how long it is to stay cancelled, such as `24h`
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-        keep: Option<Duration>,
-        /// When the batch was first sent, in UTC or with its offset. Give the same --keep as the batch had
-        #[arg(long, value_name = "DATE", value_parser = parse_date)]
-        first_sent: Option<Timestamp>,
-    },
+run and been forgotten. A name of your own needs the --first-sent and --keep that its batch had.")]
+    Cancel(Id),
 }
 
 #[derive(clap::Args)]
 pub struct Id {
     /// An ID that Kore generated, or a name of your own
     #[arg(value_name = "REQUEST_ID")]
-    name: JsonBytes,
+    request_id: JsonBytes,
     /// The routing key that a name of your own was given
     #[arg(long, value_name = "KEY")]
     routing_key: Option<JsonBytes>,
+    #[command(flatten)]
+    lifetime: Lifetime,
 }
 
 /// A receipt without its batch. Kore stores only the results, so each is known by its number.
@@ -88,31 +74,15 @@ struct Written {
 
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
-        let first_sent = match self {
-            Self::Inspect { .. } => None,
-            Self::Cancel { first_sent, .. } => first_sent,
-        };
-        let (id, is_cancel) = match self {
-            Self::Inspect { id, chosen } => match id.generated().filter(|_| !chosen) {
-                Some(generated) => (generated, false),
-                None => (id.chosen(Duration::ZERO), false),
-            },
-            Self::Cancel { id, keep: Some(keep), .. } => (id.chosen(keep), true),
-            Self::Cancel { id, keep: None, .. } => {
-                let advice = "say with --keep how long a name of your own is to stay cancelled";
-                (id.generated().ok_or_else(|| Failure::usage(advice))?, true)
-            }
-        };
+        let is_cancel = matches!(self, Self::Cancel(_));
+        let (Self::Inspect(id) | Self::Cancel(id)) = self;
+        let id = id.lifetime.id(id.request_id.into(), id.routing_key.map(Into::into))?;
         let client = connection.open().await.map_err(Failure::unanswered)?;
         let settled =
             |outcome: FinalOutcome| outcome.map_or_else(Inspection::Aborted, Inspection::Committed);
-        let found = match (is_cancel, first_sent) {
-            (false, _) => client.inspect(id.clone()).await,
-            (true, None) => client.cancel(id.clone()).await.map(settled),
-            (true, Some(time)) => client
-                .cancel_since(id.clone(), UNIX_EPOCH + (time - Timestamp(0)))
-                .await
-                .map(settled),
+        let found = match is_cancel {
+            false => client.inspect(id.clone()).await,
+            true => client.cancel(id.clone()).await.map(settled),
         };
         let failure = match found {
             Ok(Inspection::Committed(receipt)) => {
@@ -121,7 +91,7 @@ impl Verb {
             Ok(Inspection::Aborted(reason)) => abort::explain(&Batch::new(), reason),
             Ok(Inspection::NoOutcome) => no_outcome(&id),
             Ok(Inspection::Forgotten) | Err(Error::Unknown(UnknownOutcome::TooOld)) => {
-                forgotten(&id, first_sent.is_some(), client.map().settings.id_window)
+                forgotten(&id, client.map().settings.id_window)
             }
             Err(error) if error.is_retryable() => Failure::new(Kind::Unknown, error)
                 .unanswered()
@@ -133,48 +103,30 @@ impl Verb {
     }
 }
 
-impl Id {
-    fn generated(&self) -> Option<RequestId> {
-        let text = str::from_utf8(&self.name.0).ok().filter(|_| self.routing_key.is_none())?;
-        text.parse().ok().map(RequestId::Generated)
-    }
-
-    fn chosen(self, keep: Duration) -> RequestId {
-        let routing_key = self.routing_key.map(Into::into);
-        RequestId::Chosen { name: self.name.into(), routing_key, keep }
-    }
-}
-
 fn no_outcome(id: &RequestId) -> Failure {
     let failure = Failure::new(Kind::Unknown, "no batch has an outcome under this ID so far")
         .with_fact("reason", "no_outcome")
         .advise("That is not final: a copy of the batch may still be on its way.")
         .advise("To make it final, use `kore batch cancel`.");
     match id {
-        RequestId::Generated(_) => {
-            failure.advise("If this is a name of your own, and not a generated ID, add --chosen.")
-        }
-        RequestId::Chosen { .. } => failure
+        RequestId::Generated(_) => failure
+            .advise("If this is a name of your own, and not a generated ID, add --first-sent."),
+        RequestId::Chosen { first_sent: Some(_), .. } => failure,
+        RequestId::Chosen { first_sent: None, .. } => failure
             .advise("A batch that committed longer ago than its --keep has no outcome either."),
     }
 }
 
-fn forgotten(id: &RequestId, has_age: bool, window: Duration) -> Failure {
+fn forgotten(id: &RequestId, window: Duration) -> Failure {
     let failure = Failure::new(Kind::Unknown, UnknownOutcome::TooOld)
         .with_fact("reason", "too_old")
         .advise("The batch may have committed, and will not now. Read its keys to find out.");
     match id {
         RequestId::Generated(_) => failure
             .advise(format!("A generated ID is remembered for {}.", format_duration(window)))
-            .advise(
-                "If this is a name of your own, add --chosen to inspect it, or --keep to cancel.",
-            ),
-        RequestId::Chosen { .. } if has_age => {
-            failure.advise("It was first sent longer ago than its --keep.")
-        }
+            .advise("If this is a name of your own, add --first-sent."),
         RequestId::Chosen { .. } => failure.advise(
-            "It is cancelled. To learn whether that was within its --keep, ask `kore batch cancel` \
-             with --first-sent.",
+            "By cluster time, its --first-sent is longer ago than its --keep. If it is not, check the clocks.",
         ),
     }
 }

@@ -1,6 +1,7 @@
 //! `kore batch`. Every other command that writes also commits through this module.
 
 mod abort;
+mod chosen_id;
 mod commit;
 mod flags;
 mod inspect;
@@ -25,7 +26,7 @@ use crate::output::Output;
   kore batch --if-absent claims pay/81 --put-for claims pay/81 done 24h \
     --put orders order/7 paid --append payments merchant/3 'order 7 is paid'
   kore batch --add-within accounts ann -30 0.. --add accounts bob 30 \
-    --request-id transfer-5 --keep 7d
+    --request-id transfer-5 --first-sent 2026-03-01T09:30:00Z --keep 7d
   kore batch --add accounts balance 30 --routing-key accounts balance merchant/3 \
     --append payments merchant/3 'paid 30'
   kore batch --file refund.json

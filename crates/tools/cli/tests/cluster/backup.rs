@@ -19,7 +19,7 @@ use crate::support::command::{Finished, backup_dir, command, finish, init_backup
 use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
 
 pub fn payment(number: usize) -> Batch {
-    let id = RequestId::chosen(format!("payment/{number}").into(), Duration::from_secs(3600));
+    let id = RequestId::undated(format!("payment/{number}").into(), Duration::from_secs(3600));
     let batch = Batch::new().with_id(id).put(key(format!("order/{number}")), vec![b'x'; 1000]);
     batch.append(STREAM, Event::new(format!("merchant/{number}"), number.to_string()))
 }

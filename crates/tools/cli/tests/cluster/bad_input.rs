@@ -45,8 +45,6 @@ pub async fn refusal_at(
             direct,
             coordinator: None,
             unconfirmed: false,
-            date: None,
-            checks_id_age: false,
         }
         .into(),
     );
@@ -63,7 +61,8 @@ async fn whatever_is_over_a_limit_is_refused_with_that_limit() {
     let kore = Kore::start(3).await;
     let over = |limit: usize| vec![b'x'; limit + 1];
     let headers = vec![Header { name: "h".into(), value: None }; limits::EVENT_HEADERS + 1];
-    let long_id = RequestId::chosen(over(limits::CHOSEN_ID_BYTES).into(), TEST_TIMEOUT);
+    let long_id =
+        RequestId::undated(over(limits::CHOSEN_ID_BYTES).into(), limits::UNDATED_KEEP_MIN);
     let put_large = |batch: Batch, n| batch.put(key(n), vec![0; limits::VALUE_BYTES]);
     for (batch, expected) in [
         (bait(&kore).put(Key::new(TABLE, over(limits::KEY_BYTES)), ""), limits::KEY_BYTES),
@@ -132,7 +131,7 @@ async fn a_batch_that_makes_no_sense_is_refused() {
             bait(&kore).put_with_ttl(key("k"), "", Duration::ZERO),
             bait(&kore).put_with_ttl(key("k"), "", Duration::MAX),
             bait(&kore).add(key("k"), Add { delta: 0, floor: Some(1), ceiling: Some(0) }),
-            bait(&kore).with_id(RequestId::chosen("".into(), TEST_TIMEOUT)),
+            bait(&kore).with_id(RequestId::undated("".into(), limits::UNDATED_KEEP_MIN)),
         ]
         .map(pb::Batch::from),
     );

@@ -82,7 +82,7 @@ async fn concurrent_updates_lose_no_write() {
     let update =
         |batch: Batch| kore.client.update([key("c")], move |_| Ok::<_, CommitError>(batch.clone()));
     assert_eq!(update(own_condition).await.unwrap_err().key(), Some(&keys[1]));
-    let with_id = Batch::new().with_id(RequestId::chosen("id".into(), Duration::from_secs(1)));
+    let with_id = Batch::new().with_id(RequestId::undated("id".into(), Duration::from_secs(1)));
     assert!(matches!(update(with_id).await.unwrap_err().failure, CommitFailure::NotAttempted(_)));
 }
 

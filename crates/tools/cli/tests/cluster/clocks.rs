@@ -101,7 +101,7 @@ async fn a_client_that_is_ahead_of_the_cluster_corrects_its_ids() {
 async fn clocks_that_have_jumped_count_only_once_an_operator_accepts_them() {
     let Some((clock, kore)) = WallClock::found(-2 * HOUR).await else { return };
     // The client's clock is too far ahead for the IDs that it would make.
-    let id = RequestId::chosen("pay".into(), Duration::from_secs(1800));
+    let id = RequestId::undated("pay".into(), Duration::from_secs(1800));
     let pay = Batch::new()
         .put_with_ttl(key("brief"), "", Duration::from_secs(3600))
         .add(key("paid"), Add::unbounded(1))

@@ -40,14 +40,8 @@ async fn assert_modest(kore: &Kore, bound: u64) {
 
 /// Sends all the copies down one pipeline, with no regard for their answers, and then reads those.
 async fn flood(kore: &Kore, request: Request, copies: u64) {
-    let options = CallOptions {
-        timeout: TEST_TIMEOUT,
-        direct: true,
-        coordinator: None,
-        unconfirmed: false,
-        date: None,
-        checks_id_age: false,
-    };
+    let options =
+        CallOptions { timeout: TEST_TIMEOUT, direct: true, coordinator: None, unconfirmed: false };
     let call = move |number| {
         pb::Call::from(Call { correlation_id: number, options, request: request.clone() })
     };
@@ -122,7 +116,7 @@ async fn a_request_id_keeps_little_more_than_its_batch_brought() {
     kore.client.put(large.clone(), vec![7; limits::VALUE_BYTES]).await.unwrap();
     kore.client.put(kept.clone(), vec![7; limits::STORED_OUTCOME_BYTES]).await.unwrap();
     let commit = async |name: &str, batch: Batch| {
-        let id = RequestId::chosen(name.to_owned().into(), limits::LIFETIME);
+        let id = RequestId::undated(name.to_owned().into(), limits::LIFETIME);
         kore.client.commit_outcome(batch.put(key("mark"), "").with_id(id)).await
     };
     let shown = |outcome| match outcome {
@@ -179,14 +173,8 @@ async fn framed_answers_that_nobody_reads_do_not_pile_up() {
     let large = kore.key_on(0, "large");
     kore.client.put(large.clone(), vec![7; 1_000_000]).await.unwrap();
     let reads = vec![large.clone(); 4].into_iter().fold(Batch::new(), Batch::read);
-    let options = CallOptions {
-        timeout: TEST_TIMEOUT,
-        direct: true,
-        coordinator: None,
-        unconfirmed: false,
-        date: None,
-        checks_id_age: false,
-    };
+    let options =
+        CallOptions { timeout: TEST_TIMEOUT, direct: true, coordinator: None, unconfirmed: false };
     let call = pb::Call::from(Call { correlation_id: 0, options, request: Request::Batch(reads) });
     let mut unread = Vec::new();
     for _ in 0..400 {

@@ -26,14 +26,8 @@ async fn start(nodes: usize) -> Kore {
 }
 
 fn message(group: &str, request: NativeGroupRequest) -> pb::GroupRequest {
-    let options = CallOptions {
-        timeout: TEST_TIMEOUT,
-        direct: false,
-        coordinator: None,
-        unconfirmed: false,
-        date: None,
-        checks_id_age: false,
-    };
+    let options =
+        CallOptions { timeout: TEST_TIMEOUT, direct: false, coordinator: None, unconfirmed: false };
     GroupCall { group: group.into(), options, request }.into()
 }
 

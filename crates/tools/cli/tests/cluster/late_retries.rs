@@ -1,192 +1,155 @@
 //! A batch is sent again after its chosen ID has been forgotten.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use kore_client::{CommitFailure, Inspection};
 use kore_local::{Options, network};
-use kore_model::{
-    AbortReason, Add, Batch, ClockState, Invalid, Outcome, RequestId, Timestamp, UnknownOutcome,
-};
+use kore_model::{Add, Batch, ClockState, Invalid, Outcome, RequestId, UnknownOutcome};
 use kore_wire::{CallOptions, pb};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::clocks::{HOUR, WallClock, until_all_are};
 use crate::support::http::Http;
 use crate::support::{Kore, TABLE, TEST_TIMEOUT, key, until};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
+const BRIEF: Duration = Duration::from_secs(10);
+const TOO_OLD: Outcome = Outcome::Unknown(UnknownOutcome::TooOld);
 
-fn sent_ago(batch: Batch, age: Duration) -> Batch {
-    Batch { first_sent: Some(Timestamp(0) + (UNIX_EPOCH.elapsed().unwrap() - age)), ..batch }
+fn payment(name: &'static str, first_sent: SystemTime, keep: Duration) -> Batch {
+    let id = RequestId::chosen(name.into(), first_sent, keep);
+    Batch::new().add(key("paid"), Add::unbounded(1)).with_id(id)
 }
 
-/// The present, by nearly the fastest clock that a node believes.
-fn by_a_fast_clock() -> String {
-    humantime::format_rfc3339_millis(SystemTime::now() + Duration::from_secs(9)).to_string()
+fn add(key: &str, delta: i64) -> Value {
+    json!({ "parts": [{ "add": { "table": TABLE, "key": key, "delta": delta } }] })
 }
 
-fn id() -> RequestId {
-    RequestId::chosen("pay".into(), Duration::from_secs(5))
+fn dated(http: &Http, name: &str, first_sent: SystemTime) -> Http {
+    let sent = humantime::format_rfc3339_millis(first_sent).to_string();
+    http.with("idempotency-key", name).with("idempotency-first-sent", &sent)
 }
 
-fn payment() -> Batch {
-    Batch::new().add(key("paid"), Add::unbounded(1)).with_id(id())
-}
-
-/// The payment commits, unless it has already, and its ID is then forgotten.
-async fn pay_and_forget(kore: &Kore) {
-    until("it has committed", async || {
-        kore.value(&key("paid")).await.is_some() || kore.client.commit(payment()).await.is_ok()
-    })
-    .await;
-    let is_forgotten = async || kore.client.inspect(id()).await == Ok(Inspection::NoOutcome);
+async fn until_forgotten(kore: &Kore, name: &'static str) {
+    let id = RequestId::undated(name.into(), DAY);
+    let is_forgotten = async || kore.client.inspect(id.clone()).await == Ok(Inspection::NoOutcome);
     until("the ID is forgotten", is_forgotten).await;
 }
 
 #[tokio::test]
-async fn the_batch_of_an_unknown_outcome_does_not_run_again_once_its_id_is_forgotten() {
-    let mut kore = Kore::start(1).await;
-    kore.value(&key("paid")).await;
-    kore.nodes.freeze(0);
-    let error =
-        kore.client.with_timeout(Duration::from_secs(2)).commit(payment()).await.unwrap_err();
-    kore.nodes.thaw(0);
-    assert!(error.is_unknown(), "{error}");
-    pay_and_forget(&kore).await;
-    let (paid, retry) =
-        (kore.value(&key("paid")).await, kore.client.commit(error.batch().clone()).await);
-    assert_eq!(retry.unwrap_err().failure, CommitFailure::Unknown(UnknownOutcome::TooOld));
-    assert_eq!(kore.value(&key("paid")).await, paid);
-}
-
-#[tokio::test]
-async fn http_does_not_run_a_late_retry_that_says_when_it_was_first_sent() {
+async fn a_chosen_id_is_refused_without_its_first_send_unless_it_is_undated_and_kept_for_long() {
     let kore = Kore::start_with_http(1).await;
-    let send = async |key: &str, hours: u32| {
-        let sent = humantime::format_rfc3339(SystemTime::now() - Duration::from_secs(3600) * hours);
-        let http = kore
-            .http(0)
-            .with("idempotency-key", key)
-            .with("idempotency-first-sent", &sent.to_string());
-        http.batch(&json!({ "parts": [{ "add": { "table": TABLE, "key": "paid", "delta": 1 } }] }))
-            .await
-    };
-    send("in time", 23).await.json(200);
-    assert_eq!(send("in time", 25).await.json(200)["replayed"], true);
-    assert_eq!(send("late", 25).await.json(504)["reason"], "too_old");
-    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
-}
+    let pay =
+        |flags: &str| kore.run(&format!("batch --add {TABLE} paid 1 --request-id pay {flags}"));
+    pay("").failed(2, &["--first-sent", "--keep"]);
+    assert!(pay("--keep 9m").stderr.contains("at least 10 minutes"));
 
-#[tokio::test]
-async fn a_late_retry_gets_no_outcome_of_another_batch() {
-    let kore = Kore::start_with_http(3).await;
-    let send = async |node: usize, delta: i64, age: Duration| {
-        let sent = humantime::format_rfc3339(SystemTime::now() - age).to_string();
-        let http =
-            kore.http(node).with("idempotency-key", "k").with("idempotency-first-sent", &sent);
-        let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": delta } });
-        http.batch(&json!({ "parts": [add] })).await
-    };
-    send(0, 1, Duration::ZERO).await.json(200);
-    for node in 0..3 {
-        assert_eq!(send(node, 2, DAY).await.json(422)["reason"], "id_reused");
-        assert_eq!(send(node, 1, DAY).await.json(200)["replayed"], true);
+    let keyed = kore.http(0).with("idempotency-key", "pay");
+    let refusal = keyed.batch(&add("paid", 1)).await.json(400).to_string();
+    assert!(refusal.contains("Idempotency-First-Sent") && refusal.contains("Idempotency-Keep"));
+    let refusal = keyed.with("idempotency-keep", "30s").batch(&add("paid", 1)).await.json(400);
+    assert!(refusal.to_string().contains("at least 10 minutes"), "{refusal}");
+
+    for direct in [false, true] {
+        for (undated, keep_ms, words) in [
+            (false, 3_600_000, ["first_sent_ms", "undated"]),
+            (true, 30_000, ["10 minutes", "first send"]),
+        ] {
+            let id = pb::ChosenId { name: "pay".into(), keep_ms, undated, ..Default::default() };
+            let id = Some(pb::RequestId { kind: Some(pb::request_id::Kind::Chosen(id)) });
+            let batch = pb::Batch { id, ..payment("pay", SystemTime::now(), DAY).into() };
+            let options = Some(CallOptions { direct, ..CallOptions::new(TEST_TIMEOUT) }.into());
+            let request = Some(pb::call::Request::Batch(batch));
+            let calls = futures::stream::iter([pb::Call { correlation_id: 1, options, request }]);
+            let mut answers = kore.plain(0).await.pipeline(calls).await.unwrap();
+            let answer = format!("{:?}", answers.get_mut().message().await);
+            assert!(words.iter().all(|it| answer.contains(it)), "{answer}");
+        }
     }
-    // The ID is at home in one of these, and away in the others.
-    for partition in 0..Kore::PARTITIONS {
-        let id = RequestId::chosen(kore.key_on(0, &format!("id {partition}")).bytes, DAY);
-        let put =
-            |value| Batch::new().put(kore.key_on(partition, "order"), value).with_id(id.clone());
-        let first = kore.client.commit(put("paid")).await.unwrap().receipt;
-        let other = kore.client.commit(sent_ago(put("refunded"), DAY)).await.unwrap_err();
-        assert_eq!(other.failure, CommitFailure::NotAttempted(Invalid::IdReused.into()));
-        assert_eq!(kore.client.commit(sent_ago(put("paid"), DAY)).await.unwrap().receipt, first);
-    }
-}
-
-#[tokio::test]
-async fn no_call_runs_a_late_retry_until_it_has_a_new_id() {
-    let kore = Kore::start(1).await;
-    let id = |name: &'static str| RequestId::chosen(name.into(), DAY);
-    let late = |name, age| sent_ago(payment().with_id(id(name)), age);
-    let too_old = Outcome::Unknown(UnknownOutcome::TooOld);
-    assert_eq!(kore.client.commit_outcome(late("a", DAY)).await, too_old);
-    assert_eq!(kore.client.commit_with_report(late("b", DAY)).await.outcome, too_old);
-    let replay = Batch { only_replays: true, ..payment() };
-    assert_eq!(kore.client.commit_outcome(replay).await, too_old);
-    let error = kore.client.commit(late("c", DAY - Duration::from_secs(120))).await.unwrap_err();
-    assert_eq!(error.failure, CommitFailure::Aborted(AbortReason::Cancelled));
-    kore.client.commit(error.batch().clone().with_id(id("d"))).await.unwrap();
-    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
-}
-
-#[tokio::test]
-async fn a_first_send_in_the_future_does_not_make_a_retry_fresh() {
-    let kore = Kore::start_with_http(1).await;
-    let sent = humantime::format_rfc3339(SystemTime::now() + DAY).to_string();
-    let http = kore.http(0).with("idempotency-key", "k").with("idempotency-first-sent", &sent);
-    let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": 1 } });
-    assert_eq!(http.batch(&json!({ "parts": [add] })).await.json(504)["reason"], "too_old");
-    let batch = Batch { first_sent: kore_wire::parse_time(&sent), ..payment() };
-    assert_eq!(kore.client.commit_outcome(batch).await, Outcome::Unknown(UnknownOutcome::TooOld));
     assert_eq!(kore.value(&key("paid")).await, None);
+    pay("--keep 10m").text();
+    assert!(pay("--keep 10m").text().contains("this is a replay"));
 }
 
+/// A fast clock dates the first send, so the retry looks young once the time to keep has passed.
 #[tokio::test]
-async fn a_callers_clock_that_is_a_little_fast_does_not_make_a_retry_fresh() {
-    let kore = Kore::start_with_http(1).await;
-    let sent = by_a_fast_clock();
-    pay_and_forget(&kore).await;
-    let http = || {
-        let http = kore.http(0).with("idempotency-key", "pay").with("idempotency-keep", "5s");
-        http.with("idempotency-first-sent", &sent)
-    };
-    let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": 1 } });
-    assert_eq!(http().batch(&json!({ "parts": [add] })).await.json(504)["reason"], "too_old");
-    let cancelled = http().send("POST", "/v1/batch/cancel", None).await.unwrap();
-    assert_eq!(cancelled.json(504)["reason"], "too_old");
+async fn a_forgotten_id_is_too_old_for_a_retry_a_cancel_and_an_inspection_on_every_interface() {
+    let (kore, sent) = (Kore::start_with_http(1).await, SystemTime::now() + BRIEF);
+    let batch = payment("pay", sent, Duration::from_secs(1));
+    let id = batch.id.clone().unwrap();
+    kore.client.commit(batch.clone()).await.unwrap();
+    until_forgotten(&kore, "pay").await;
+
+    assert_eq!(kore.client.inspect(id.clone()).await, Ok(Inspection::Forgotten));
+    assert_eq!(kore.client.cancel(id).await, Err(UnknownOutcome::TooOld.into()));
+    assert_eq!(kore.client.commit_outcome(batch.clone()).await, TOO_OLD);
+    let http = dated(&kore.http(0), "pay", sent).with("idempotency-keep", "1s");
+    for answer in [
+        http.get("/v1/batch/outcome").await,
+        http.send("POST", "/v1/batch/cancel", None).await.unwrap(),
+        http.batch(&add("paid", 1)).await,
+    ] {
+        assert_eq!(answer.json(504)["reason"], "too_old");
+    }
+    let flags = format!("pay --keep 1s --first-sent {}", humantime::format_rfc3339_millis(sent));
+    for verb in ["inspect", "cancel", &format!("--add {TABLE} paid 1 --request-id")] {
+        kore.run(&format!("batch {verb} {flags}"))
+            .failed(5, &["may have committed, and will not now"]);
+    }
+    let request = pb::BatchRequest { batch: Some(batch.into()), options: None };
+    assert!(kore.plain(0).await.batch(request).await.unwrap_err().message().contains("too old"));
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
 }
 
 #[tokio::test]
-async fn a_library_allows_for_a_fast_clock_though_the_id_is_kept_briefly() {
-    let kore = Kore::start_with_http(1).await;
-    pay_and_forget(&kore).await;
-    // A clock that was fast by the ID's five seconds dated the first send at the present.
-    // A busy machine can make a copy too old by itself, so the retry is repeated.
-    for _ in 0..5 {
-        _ = kore.client.commit_outcome(sent_ago(payment(), Duration::ZERO)).await;
+async fn a_late_retry_gets_no_outcome_of_another_batch_and_no_later_abort() {
+    let (kore, now) = (Kore::start_with_http(3).await, SystemTime::now());
+    let send = async |node: usize, name: &str, delta: i64, age: Duration| {
+        dated(&kore.http(node), name, now - age).batch(&add("paid", delta)).await
+    };
+    send(0, "k", 1, DAY / 2).await.json(200);
+    let cancel = dated(&kore.http(0), "cancelled", now);
+    cancel.send("POST", "/v1/batch/cancel", None).await.unwrap().json(409);
+    for node in 0..3 {
+        assert_eq!(send(node, "k", 2, DAY / 2).await.json(422)["reason"], "id_reused");
+        assert_eq!(send(node, "k", 1, 2 * DAY).await.json(200)["replayed"], true);
+        for name in ["k", "cancelled", "unused"] {
+            assert_eq!(send(node, name, 2, 2 * DAY).await.json(504)["reason"], "too_old");
+        }
     }
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
 }
 
 #[tokio::test]
-async fn the_command_allows_for_a_fast_clock_though_the_id_is_kept_briefly() {
-    let kore = Kore::start(1).await;
-    pay_and_forget(&kore).await;
-    let sent = humantime::format_rfc3339_millis(SystemTime::now() + Duration::from_secs(3));
-    let retry = format!("--request-id pay --keep 5s --first-sent {sent}");
-    kore.run(&format!("batch --add {TABLE} paid 1 {retry}"))
-        .failed(5, &["may have committed, and will not now"]);
+async fn a_first_send_far_in_the_future_is_refused_and_hides_no_outcome() {
+    let (kore, now) = (Kore::start(1).await, SystemTime::now());
+    let error = kore.client.commit(payment("pay", now + 2 * DAY, DAY)).await.unwrap_err();
+    assert_eq!(error.failure, CommitFailure::NotAttempted(Invalid::IdFromFuture.into()));
+    kore.client.commit(payment("pay", now + DAY / 2, DAY)).await.unwrap();
+    assert!(kore.client.commit(payment("pay", now + 2 * DAY, DAY)).await.unwrap().is_replay);
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
 }
 
+/// The log's highest time stays ahead of the client's right clock.
 #[tokio::test]
-async fn an_inspection_over_http_does_not_call_an_id_too_old_that_can_still_commit() {
-    let kore = Kore::start_with_http(1).await;
-    let sent = humantime::format_rfc3339(SystemTime::now() + DAY).to_string();
-    let http = kore.http(0).with("idempotency-key", "k").with("idempotency-first-sent", &sent);
-    assert_eq!(http.get("/v1/batch/outcome").await.json(404)["reason"], "no_outcome");
-}
-
-#[tokio::test]
-async fn an_inspection_over_http_calls_a_forgotten_commit_too_old() {
-    let kore = Kore::start_with_http(1).await;
-    let sent = humantime::format_rfc3339(SystemTime::now() - Duration::from_secs(60)).to_string();
-    pay_and_forget(&kore).await;
-    let http = kore.http(0).with("idempotency-key", "pay").with("idempotency-keep", "5s");
-    let asked = http.with("idempotency-first-sent", &sent).get("/v1/batch/outcome").await;
-    assert_eq!(asked.json(504)["reason"], "too_old");
+async fn a_cluster_whose_time_is_set_back_takes_new_ids_and_none_that_was_too_old() {
+    let Some((clock, mut kore)) = WallClock::found_with(2 * HOUR, Kore::options(3)).await else {
+        return;
+    };
+    let early = payment("early", SystemTime::now(), 60 * BRIEF);
+    assert_eq!(kore.client.commit_outcome(early.clone()).await, TOO_OLD);
+    clock.set(0);
+    until_all_are(&kore, ClockState::Holding).await;
+    kore.run("cluster accept-clocks --yes").text();
+    until_all_are(&kore, ClockState::Following).await;
+    for name in ["new", "after a restart"] {
+        kore.client.commit(payment(name, SystemTime::now(), 60 * BRIEF)).await.unwrap();
+        assert_eq!(kore.client.commit_outcome(early.clone()).await, TOO_OLD);
+        kore.nodes.kill(0);
+        kore.nodes.restart(0).unwrap();
+        kore.settle().await;
+    }
+    assert_eq!(kore.value(&key("paid")).await.unwrap(), "2");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -199,16 +162,13 @@ async fn a_retry_that_waits_at_a_cut_off_node_does_not_outlive_its_id() {
     let hosts = network::build(3).unwrap();
     let flags = vec!["--http-listen=0.0.0.0:8421".into()];
     let kore = Kore::start_with(Options { hosts, flags, ..Kore::options(3) }).await;
-    let sent = by_a_fast_clock();
     let address = format!("{}:8421", kore.nodes.address(0).split_once(':').unwrap().0);
     let http =
-        || Http::new(&address).with("idempotency-key", "pay").with("idempotency-keep", "10s");
-    let batch = json!({ "parts": [{ "add": { "table": TABLE, "key": "paid", "delta": 1 } }] });
-    http().batch(&batch).await.json(200);
+        dated(&Http::new(&address), "pay", SystemTime::now()).with("idempotency-keep", "10s");
+    http.batch(&add("paid", 1)).await.json(200);
     network::isolate(0, 3).unwrap();
     let heal = async {
-        let is_forgotten = async || kore.client.inspect(id()).await == Ok(Inspection::NoOutcome);
-        until("the ID is forgotten", is_forgotten).await;
+        until_forgotten(&kore, "pay").await;
         network::heal(0).unwrap();
     };
     let retry = async {
@@ -217,55 +177,10 @@ async fn a_retry_that_waits_at_a_cut_off_node_does_not_outlive_its_id() {
             status.replicas.iter().all(|it| it.leader.is_none())
         })
         .await;
-        http().with("idempotency-first-sent", &sent).batch(&batch).await
+        http.batch(&add("paid", 1)).await
     };
     tokio::join!(retry, heal);
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
-}
-
-/// One request is a first send with no date, and is cancelled in time. The other is a retry, whose ID is
-/// cancelled too late.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cancel_that_overtakes_a_request_at_a_cut_off_node_gives_no_wrong_answer() {
-    if !network::is_enclosed() {
-        return network::run_test_enclosed(
-            "late_retries::a_cancel_that_overtakes_a_request_at_a_cut_off_node_gives_no_wrong_answer",
-        );
-    }
-    let hosts = network::build(3).unwrap();
-    let flags = vec!["--http-listen=0.0.0.0:8421".into()];
-    let kore = Kore::start_with(Options { hosts, flags, ..Kore::options(3) }).await;
-    let address = format!("{}:8421", kore.nodes.address(0).split_once(':').unwrap().0);
-    let pay = async |name, sent: Option<SystemTime>| {
-        let mut http =
-            Http::new(&address).with("idempotency-key", name).with("idempotency-keep", "12s");
-        if let Some(sent) = sent {
-            http =
-                http.with("idempotency-first-sent", &humantime::format_rfc3339(sent).to_string());
-        }
-        http.batch(&json!({ "parts": [{ "add": { "table": TABLE, "key": name, "delta": 1 } }] }))
-            .await
-    };
-    network::isolate(0, 3).unwrap();
-    until("it knows no leader", async || {
-        let status = kore.client.node_status(kore.nodes.address(0)).await.unwrap();
-        status.replicas.iter().all(|it| it.leader.is_none())
-    })
-    .await;
-    let overtake = async {
-        // The first send may reach its node some time after the cancel.
-        let first = RequestId::chosen("first".into(), Duration::from_secs(24));
-        _ = kore.client.cancel(first.clone()).await;
-        until("it is forgotten", async || {
-            kore.client.inspect(first.clone()).await == Ok(Inspection::NoOutcome)
-        })
-        .await;
-        _ = kore.client.cancel(RequestId::chosen("retry".into(), DAY)).await;
-        network::heal(0).unwrap();
-    };
-    let (_, retry, ()) =
-        tokio::join!(pay("first", None), pay("retry", Some(SystemTime::now())), overtake);
-    assert_eq!((kore.value(&key("first")).await, retry.status == 409), (None, false));
 }
 
 #[tokio::test]
@@ -274,10 +189,8 @@ async fn a_jump_of_all_wall_clocks_cancels_no_fresh_batch() {
     let Some((clock, kore)) = WallClock::found_with(0, options).await else { return };
     clock.set(HOUR);
     until_all_are(&kore, ClockState::Holding).await;
-    let sent = humantime::format_rfc3339(SystemTime::now()).to_string();
-    let http = kore.http(0).with("idempotency-key", "k").with("idempotency-keep", "30m");
-    let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": 1 } });
-    http.with("idempotency-first-sent", &sent).batch(&json!({ "parts": [add] })).await.json(200);
+    let http = dated(&kore.http(0), "k", SystemTime::now()).with("idempotency-keep", "30m");
+    http.batch(&add("paid", 1)).await.json(200);
 }
 
 #[tokio::test]
@@ -294,48 +207,6 @@ async fn one_nodes_wrong_clock_makes_no_retry_late() {
         status.is_ok_and(|it| it.clocks.own_ahead_ms > 1000 * HOUR / 2)
     })
     .await;
-    let sent = humantime::format_rfc3339(SystemTime::now()).to_string();
-    let http = kore.http(0).with("idempotency-key", "k").with("idempotency-keep", "10m");
-    let add = json!({ "add": { "table": TABLE, "key": "paid", "delta": 1 } });
-    http.with("idempotency-first-sent", &sent).batch(&json!({ "parts": [add] })).await.json(200);
-}
-
-#[tokio::test]
-async fn plain_grpc_does_not_run_a_late_retry() {
-    let kore = Kore::start(3).await;
-    let send = async |node: usize, name: &'static str, age: Duration| {
-        let batch = sent_ago(payment().with_id(RequestId::chosen(name.into(), DAY)), age);
-        let options = Some(CallOptions::new(TEST_TIMEOUT).into());
-        let request = pb::BatchRequest { batch: Some(batch.into()), options };
-        kore.plain(node).await.batch(request).await.map(|it| it.into_inner().response)
-    };
-    let first = send(0, "in time", DAY / 2).await.unwrap();
-    for node in 0..3 {
-        assert_eq!(send(node, "in time", DAY).await.unwrap(), first);
-        assert!(send(node, "late", DAY).await.unwrap_err().message().contains("too old"));
-    }
-    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
-}
-
-#[tokio::test]
-async fn the_command_does_not_run_a_late_retry() {
-    let kore = Kore::start(1).await;
-    let pay = |name: &str, age: Duration| {
-        let sent = humantime::format_rfc3339(SystemTime::now() - age);
-        let retry = format!("--request-id {name} --keep 24h --first-sent {sent}");
-        kore.run(&format!("batch --add {TABLE} paid 1 {retry}"))
-    };
-    pay("in-time", DAY / 2).text();
-    pay("in-time", DAY).text();
-    pay("late", DAY).failed(5, &["may have committed, and will not now"]);
-    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue 1111")]
-async fn a_late_retry_with_no_time_of_its_first_send_runs_once() {
-    let kore = Kore::start(1).await;
-    pay_and_forget(&kore).await;
-    until("it is answered", async || kore.client.commit(payment()).await.is_ok()).await;
-    assert_eq!(kore.value(&key("paid")).await.unwrap(), "1", "known issue 1111");
+    let http = dated(&kore.http(0), "k", SystemTime::now()).with("idempotency-keep", "10m");
+    http.batch(&add("paid", 1)).await.json(200);
 }

@@ -98,8 +98,6 @@ fn get_through_a_follower(kore: &Kore, number: u64) -> pb::Call {
         direct: false,
         coordinator: None,
         unconfirmed: false,
-        date: None,
-        checks_id_age: false,
     };
     Call { correlation_id: number, options, request: Request::Get(kore.key_on(1, "large")) }.into()
 }

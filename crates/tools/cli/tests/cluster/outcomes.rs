@@ -4,17 +4,14 @@ use std::time::{Duration, SystemTime};
 
 use kore_client::{Error, Inspection};
 use kore_local::Options;
-use kore_model::{
-    AbortReason, Batch, Expect, Outcome, Request, RequestId, Response, UnknownOutcome,
-};
-use kore_wire::status::from_result;
-use kore_wire::{Call, CallOptions, CallResponse, pb};
+use kore_model::{AbortReason, Batch, Expect, Outcome, RequestId, UnknownOutcome};
+use kore_wire::pb;
 use tonic::Code;
 
 use crate::support::{Kore, STREAM, TEST_TIMEOUT, committed, key, until};
 
 fn chosen(name: &str) -> RequestId {
-    RequestId::chosen(name.to_owned().into(), 60 * TEST_TIMEOUT)
+    RequestId::chosen(name.to_owned().into(), SystemTime::now(), 60 * TEST_TIMEOUT)
 }
 
 fn now() -> String {
@@ -37,7 +34,7 @@ async fn an_outcome_is_found_by_its_id_after_a_failover_and_a_replay_says_so() {
 
     kore.nodes.kill(0);
     let client = kore.stranger().await;
-    let keepless = RequestId::chosen("pay-1".into(), Duration::ZERO);
+    let keepless = RequestId::undated("pay-1".into(), Duration::ZERO);
     assert_eq!(client.inspect(keepless).await, Ok(Inspection::Committed(receipt.clone())));
     assert_eq!(client.cancel(chosen("pay-1")).await, Ok(Ok(receipt.clone())));
     let again = client.commit_with_report(batch).await;
@@ -56,7 +53,7 @@ async fn a_batch_and_its_cancellation_agree_on_one_outcome() {
         let (order, id) = (format!("order/{n}"), chosen(&format!("pay-{n}")));
         let cancel = async {
             tokio::time::sleep(Duration::from_micros(200 * n)).await;
-            kore.client.cancel_since(id.clone(), SystemTime::now()).await.unwrap()
+            kore.client.cancel(id.clone()).await.unwrap()
         };
         let commit = kore.client.commit_outcome(pay(&kore, &order).with_id(id.clone()));
         let (cancelled, outcome) = tokio::join!(cancel, commit);
@@ -107,12 +104,12 @@ async fn an_id_is_inspected_and_cancelled_only_for_its_own_user() {
     let rights = "read,write:table:* write:stream:*";
     let ann = kore.log_in(&kore.create_user("ann", rights).await).await;
     let bob = kore.log_in(&kore.create_user("bob", rights).await).await;
-    let cancelled = bob.cancel_since(chosen("pay-1"), SystemTime::now()).await;
+    let cancelled = bob.cancel(chosen("pay-1")).await;
     assert_eq!(cancelled, Ok(Err(AbortReason::Cancelled)));
     let receipt =
         committed(ann.commit_outcome(pay(&kore, "order/1").with_id(chosen("pay-1"))).await);
     assert_eq!(ann.inspect(chosen("pay-1")).await, Ok(Inspection::Committed(receipt)));
-    assert_eq!(bob.inspect(chosen("pay-1")).await, Ok(Inspection::Forgotten));
+    assert_eq!(bob.inspect(chosen("pay-1")).await, Ok(Inspection::Aborted(AbortReason::Cancelled)));
     assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::NoOutcome));
 }
 
@@ -136,19 +133,23 @@ async fn a_users_longest_ids_are_inspected_and_cancelled() {
 async fn the_command_and_http_report_the_batch_and_not_the_question() {
     let kore = Kore::start_with_http(3).await;
     let put = "table put orders order/1 paid --request-id pay-1 --keep 1h";
-    kore.run("batch inspect pay-1").failed(5, &["not final", "kore batch cancel"]);
+    kore.run("batch inspect pay-1 --keep 1h").failed(5, &["not final", "kore batch cancel"]);
     let first = kore.run(&format!("{put} --json")).json();
     assert!(kore.run(put).text().contains("this is a replay"));
-    let found = kore.run("batch inspect pay-1 --json").json();
+    let found = kore.run("batch inspect pay-1 --keep 1h --json").json();
     assert_eq!(found["outcome"], "committed");
     assert_eq!(found["writes"][0]["version"], first["writes"][0]["version"]);
-    assert!(kore.run("batch cancel pay-1 --keep 1h").text().contains("pay-1 committed"));
+    assert!(
+        kore.run(&format!("batch cancel pay-1 --keep 1h --first-sent {}", now()))
+            .text()
+            .contains("pay-1 committed")
+    );
     kore.run("batch cancel pay-2").failed(2, &["--keep"]);
     kore.run(&format!("batch cancel pay-2 --keep 1h --first-sent {}", now()))
         .failed(3, &["cancelled"]);
     kore.run(&put.replace("pay-1", "pay-2")).failed(3, &["cancelled", "replay"]);
 
-    let keyed = |id| kore.http(1).with("idempotency-key", id);
+    let keyed = |id| kore.http(1).with("idempotency-key", id).with("idempotency-keep", "1h");
     assert_eq!(keyed("pay-1").get("/v1/batch/outcome").await.json(200)["replayed"], true);
     assert_eq!(keyed("pay-3").get("/v1/batch/outcome").await.json(404)["reason"], "no_outcome");
     let dated = keyed("pay-3").with("idempotency-first-sent", &now());
@@ -164,7 +165,8 @@ async fn a_question_that_fails_never_says_that_the_batch_was_not_attempted() {
     let mut kore = Kore::start_with_http(3).await;
     kore.client.commit(Batch { id: Some(chosen("pay-1")), ..pay(&kore, "order/1") }).await.unwrap();
     [0, 1].into_iter().for_each(|node| kore.nodes.kill(node));
-    let keyed = kore.http(2).with("idempotency-key", "pay-1");
+    let keyed =
+        kore.http(2).with("idempotency-key", "pay-1").with("idempotency-first-sent", &now());
     let answer = keyed.get("/v1/batch/outcome?timeout=2s").await;
     assert_eq!(answer.json(504)["outcome"], "unknown");
     let answer = keyed.send("POST", "/v1/batch/cancel?timeout=2s", None).await.unwrap();
@@ -172,86 +174,32 @@ async fn a_question_that_fails_never_says_that_the_batch_was_not_attempted() {
     assert_eq!(keyed.get("/v1/batch/outcome?timeout=soon").await.json(400)["outcome"], "unknown");
 
     kore.nodes.kill(2);
-    for command in ["batch inspect pay-1", "batch cancel pay-1 --keep 1h"] {
-        kore.run(command).failed(5, &["says nothing about the batch"]);
+    for verb in ["inspect", "cancel"] {
+        kore.run(&format!("batch {verb} pay-1 --first-sent {}", now()))
+            .failed(5, &["says nothing about the batch"]);
     }
 }
 
 #[tokio::test]
-async fn a_cancel_never_denies_a_batch_that_committed_and_was_forgotten() {
+async fn a_late_or_undated_cancel_aborts_no_batch_that_committed_and_was_forgotten() {
     let kore = Kore::start_with_http(1).await;
-    let first_sent = now();
-    kore.run("table put orders order/1 paid --request-id pay-1 --keep 2s").text();
+    let id = format!("pay-1 --keep 10s --first-sent {}", now());
+    let put = format!("table put orders order/1 paid --request-id {id}");
+    kore.run(&put).text();
     until("it is forgotten", async || {
         kore.client.inspect(chosen("pay-1")).await == Ok(Inspection::NoOutcome)
     })
     .await;
-    let cancel = |id, keep, sent| format!("batch cancel {id} --keep {keep} --first-sent {sent}");
-    let over_http = async |id, keep, sent| {
-        let http = kore.http(0).with("idempotency-key", id).with("idempotency-keep", keep);
-        http.with("idempotency-first-sent", sent)
-            .send("POST", "/v1/batch/cancel", None)
-            .await
-            .unwrap()
-    };
-
-    for command in ["batch cancel pay-1 --keep 1h", "batch inspect pay-1"] {
-        kore.run(command).failed(5, &["may have committed", "--first-sent"]);
+    kore.run(&format!("batch cancel {id}")).failed(5, &["may have committed"]);
+    let refused = kore.run("batch cancel pay-1 --keep 1h");
+    assert!(refused.code != 3 && refused.stderr.contains("time of its first send"), "{refused:?}");
+    let undated = kore.http(0).with("idempotency-key", "pay-1").with("idempotency-keep", "1h");
+    for http in [undated.with("idempotency-first-sent", "noon"), undated] {
+        let answer = http.send("POST", "/v1/batch/cancel", None).await.unwrap();
+        assert_eq!(answer.json(400)["outcome"], "unknown");
     }
-    assert_eq!(kore.client.cancel(chosen("pay-1")).await, Err(UnknownOutcome::TooOld.into()));
-    assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::Forgotten));
-    for (method, route) in [("POST", "/v1/batch/cancel"), ("GET", "/v1/batch/outcome")] {
-        let answer = kore.http(0).with("idempotency-key", "pay-1").send(method, route, None).await;
-        assert_eq!(answer.unwrap().json(504)["reason"], "too_old");
-    }
-    kore.run(&cancel("pay-1", "2s", &first_sent)).failed(5, &["may have committed"]);
-    assert_eq!(over_http("pay-1", "2s", &first_sent).await.json(504)["reason"], "too_old");
-
-    let just_now = now();
-    kore.run(&cancel("pay-2", "1h", &just_now)).failed(3, &["Nothing was written"]);
-    assert_eq!(over_http("pay-3", "1h", &just_now).await.json(409)["reason"], "cancelled");
-    assert_eq!(over_http("pay-4", "1h", "noon").await.json(400)["outcome"], "unknown");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue 2651")]
-async fn a_retry_of_a_committed_batch_is_not_aborted_after_a_late_cancel() {
-    let kore = Kore::start(1).await;
-    let put = "table put orders order/1 paid --request-id pay-1 --keep 2s";
-    kore.run(put).text();
-    let cancel = "batch cancel pay-1 --keep 1h";
-    until("it is too old", async || kore.run(cancel).stderr.contains("It is cancelled")).await;
-    assert_ne!(kore.run(put).code, 3, "known issue 2651");
-}
-
-/// Earlier libraries send the same direct calls, and report an abort as it is.
-#[tokio::test]
-async fn a_node_reports_a_chosen_id_as_aborted_only_to_a_caller_that_checks_its_age() {
-    let kore = Kore::start(1).await;
-    kore.run("table put orders order/1 paid --request-id pay-1 --keep 2s").text();
-    until("it is forgotten", async || {
-        kore.client.inspect(chosen("pay-1")).await == Ok(Inspection::NoOutcome)
-    })
-    .await;
-    let too_old = Response::Unknown(UnknownOutcome::TooOld);
-    let aborted = Response::Final(Err(AbortReason::Cancelled));
-    let of = |it: pb::CallResponse| CallResponse::try_from(it).unwrap().response.ignoring_replay();
-    let mut node = kore.plain(0).await;
-    for (checks_id_age, expected) in [(false, too_old), (true, aborted)] {
-        let options = CallOptions { timeout: TEST_TIMEOUT, checks_id_age, ..None.into() };
-        let id = || Some(chosen("pay-1").into());
-        let cancel = pb::CancelRequest { id: id(), options: Some(options.into()) };
-        assert_eq!(of(from_result(node.cancel(cancel).await).unwrap()), expected);
-        let inspect = pb::InspectRequest { id: id(), options: Some(options.into()) };
-        assert_eq!(of(from_result(node.inspect(inspect).await).unwrap()), expected);
-
-        let options = CallOptions { direct: true, ..options };
-        for request in [Request::Cancel, Request::Inspect].map(|ask| ask(chosen("pay-1"))) {
-            let call = pb::Call::from(Call { correlation_id: 1, options, request });
-            let mut answers = node.pipeline(futures::stream::iter([call])).await.unwrap();
-            assert_eq!(of(answers.get_mut().message().await.unwrap().unwrap()), expected);
-        }
-    }
+    assert_eq!(kore.client.inspect(chosen("pay-1")).await, Ok(Inspection::NoOutcome));
+    kore.run(&put).failed(5, &["may have committed"]);
 }
 
 #[tokio::test]

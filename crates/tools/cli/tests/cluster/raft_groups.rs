@@ -25,7 +25,7 @@ fn options(nodes: usize) -> Options {
 fn payments(kore: &Kore) -> Vec<Batch> {
     let payment = |(partition, number): (u32, u32)| {
         let name = format!("order/{partition}/{number}");
-        let id = RequestId::chosen(name.clone().into(), Duration::from_secs(3600));
+        let id = RequestId::undated(name.clone().into(), Duration::from_secs(3600));
         let batch = Batch::new().with_id(id).put(kore.key_on(partition, &name), "paid");
         batch.append(STREAM, kore.event_on(partition, number))
     };

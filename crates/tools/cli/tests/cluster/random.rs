@@ -69,7 +69,7 @@ impl Draw {
     fn batch(&mut self) -> Batch {
         let home = self.maybe(|draw| PartitionId(draw.below(Kore::PARTITIONS)));
         let id =
-            self.maybe(|draw| RequestId::chosen(draw.below(200).to_string().into(), draw.span()));
+            self.maybe(|draw| RequestId::undated(draw.below(200).to_string().into(), draw.span()));
         let mut batch = Batch { id, home, ..Batch::new() };
         for _ in 0..=self.below(5) {
             batch = match self.below(16) {

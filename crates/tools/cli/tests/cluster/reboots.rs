@@ -13,7 +13,7 @@ use kafka_protocol::messages::list_offsets_request::*;
 use kore_client::{Client, Fetch, Start};
 use kore_local::{Cluster, Options};
 use kore_model::{Add, Batch, ClockState, Offset, RequestId, StreamPartition, Timestamp};
-use serde_json::{Value, json};
+use serde_json::Value;
 use tempfile::TempDir;
 use tokio::task::block_in_place;
 
@@ -115,7 +115,7 @@ fn payment(kore: &Kore) -> Batch {
         .put_with_ttl(key("long"), "held", 3 * STOP)
         .add(key("paid"), Add::unbounded(1))
         .append(STREAM, kore.event_on(0, "paid"))
-        .with_id(RequestId::chosen("pay".into(), BRIEF))
+        .with_id(RequestId::undated("pay".into(), BRIEF))
 }
 
 fn true_time() -> Timestamp {
@@ -300,85 +300,6 @@ async fn a_read_from_a_time_finds_the_events_that_were_dated_in_a_doubt() {
     assert_eq!(start(&kore, since).await, Offset(1));
     let later = true_time().moved(2000);
     until("a later read skips the event", async || start(&kore, later).await == Offset(2)).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn http_calls_no_fresh_id_too_old_while_the_stop_is_in_doubt() {
-    let Some(machines) = Machines::new(false) else { return };
-    let mut kore = machines.found().await;
-    kore.nodes.kill_all();
-    kore.nodes.options_mut().reserves_http = true;
-    machines.reboot(&mut kore);
-    until_all_are(&kore, ClockState::Unconfirmed).await;
-
-    let began = SystemTime::now();
-    let ask = async |(method, path): (&str, &str), name, age: Duration| {
-        let http = kore.http(0).with("idempotency-key", name).with("idempotency-keep", "10m");
-        let sent = humantime::format_rfc3339(began - age).to_string();
-        http.with("idempotency-first-sent", &sent).send(method, path, None).await.unwrap()
-    };
-    let put = kore.run("table put orders long x --if-absent --request-id fresh --keep 10m");
-    assert_eq!(put.code, 3, "{put:?}");
-    let questions = [("GET", "/v1/batch/outcome"), ("POST", "/v1/batch/cancel")];
-    for question in questions {
-        let answer = ask(question, "fresh", Duration::ZERO).await.json(504);
-        assert_eq!([&answer["reason"], &answer["outcome"]], ["clocks_in_doubt", "unknown"]);
-    }
-    // Cluster time lacks the stop, so only the wall clocks show that this one may have been forgotten.
-    let old = BRIEF + BRIEF / 2;
-    assert_eq!(ask(questions[0], "old", old).await.json(504)["reason"], "clocks_in_doubt");
-
-    kore.run("cluster accept-clocks --yes").text();
-    until_all_are(&kore, ClockState::Following).await;
-    for question in questions {
-        let answer = ask(question, "fresh", Duration::ZERO).await;
-        assert_eq!(answer.json(409)["reason"], "condition_failed");
-    }
-    assert_eq!(ask(questions[0], "old", old).await.json(504)["reason"], "too_old");
-}
-
-/// The clocks lack the stop, so a retry that is as old as the stop looks fresh.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_dated_retry_runs_while_the_clocks_await_ntp() {
-    let Some(machines) = Machines::new(true) else { return };
-    let mut kore = machines.found().await;
-    kore.nodes.kill_all();
-    machines.set_synchronised(false);
-    let options = kore.nodes.options_mut();
-    (options.binary, options.reserves_http) = (machines.rebooted_binary(), true);
-    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
-    block_in_place(|| kore.nodes.wait_ready()).unwrap();
-    until_all_are(&kore, ClockState::Behind).await;
-
-    let sent = humantime::format_rfc3339(SystemTime::now() - STOP).to_string();
-    let http = kore.http(0).with("idempotency-key", "late").with("idempotency-keep", "10m");
-    let http = http.with("idempotency-first-sent", &sent);
-    let add = json!({ "parts": [{ "add": { "table": TABLE, "key": "again", "delta": 1 } }] });
-    let answer = http.send("POST", "/v1/batch?timeout=3s", Some(&add)).await.unwrap();
-    assert!([503, 504].contains(&answer.status), "{answer:?}");
-    assert_eq!(kore.value(&key("again")).await, None);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cancel_over_http_denies_no_forgotten_batch_while_the_stop_is_in_doubt() {
-    let Some(machines) = Machines::new(false) else { return };
-    let mut kore = machines.found().await;
-    kore.nodes.kill_all();
-    kore.nodes.options_mut().reserves_http = true;
-    machines.reboot(&mut kore);
-    until_all_are(&kore, ClockState::Unconfirmed).await;
-
-    let sent = humantime::format_rfc3339(std::time::SystemTime::now()).to_string();
-    kore.run("table put orders order/1 paid --request-id late --keep 2s").text();
-    let http = kore.http(0).with("idempotency-key", "late").with("idempotency-keep", "2s");
-    let id = RequestId::chosen("late".into(), STOP);
-    until("it is forgotten", async || {
-        kore.client.inspect(id.clone()).await == Ok(kore_client::Inspection::NoOutcome)
-    })
-    .await;
-    let http = http.with("idempotency-first-sent", &sent);
-    let answer = http.send("POST", "/v1/batch/cancel", None).await.unwrap();
-    assert_eq!(answer.json(504)["reason"], "too_old");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -26,7 +26,7 @@ fn payment(kore: &Kore, name: &str) -> Batch {
 fn payments(kore: &Kore) -> [Batch; 2] {
     let (generated, chosen) = (payment(kore, "generated"), payment(kore, "chosen"));
     let (id, name) = (kore.client.generate_id(&generated), kore.key_on(3, "id").bytes);
-    [generated.with_id(id), chosen.with_id(RequestId::chosen(name, HOUR))]
+    [generated.with_id(id), chosen.with_id(RequestId::undated(name, HOUR))]
 }
 
 async fn assert_paid_twice(kore: &Kore) {
@@ -115,29 +115,30 @@ async fn a_generated_id_past_the_window_is_too_old_and_is_never_run_again() {
 }
 
 #[tokio::test]
-async fn a_chosen_id_is_new_again_only_after_the_time_that_it_was_kept_for() {
+async fn a_name_can_be_used_again_with_a_new_date_only_after_its_time() {
     let kore = Kore::start(3).await;
-    let keep = Duration::from_secs(2);
-    let id = RequestId::chosen("daily report".into(), keep);
-    let batch = Batch::new().put(key("report"), "sent").with_id(id);
-    let sent = Instant::now();
-    let first = committed(kore.client.commit_outcome(batch.clone()).await);
-    until("it runs again", async || {
-        committed(kore.client.commit_outcome(batch.clone()).await) != first
-    })
-    .await;
+    let (keep, sent) = (Duration::from_secs(10), Instant::now());
+    let report = || {
+        let id = RequestId::chosen("daily report".into(), std::time::SystemTime::now(), keep);
+        Batch::new().put(key("report"), "sent").with_id(id)
+    };
+    let batch = report();
+    let first = kore.client.commit_outcome(batch.clone()).await;
+    until("it is forgotten", async || kore.client.commit_outcome(batch.clone()).await != first)
+        .await;
     assert!(sent.elapsed() >= keep);
+    assert_ne!(committed(kore.client.commit_outcome(report()).await), committed(first));
 }
 
 #[tokio::test]
 async fn a_retry_gets_its_outcome_though_its_stream_has_been_dropped() {
     let kore = Kore::start(1).await;
     let batch = Batch::new().put(key("order"), "refunded").append(STREAM, kore.event_on(0, "paid"));
-    let batch = batch.with_id(RequestId::chosen("refund".into(), HOUR));
+    let batch = batch.with_id(RequestId::undated("refund".into(), HOUR));
     let first = kore.client.commit_outcome(batch.clone()).await;
     committed(first.clone());
     kore.client.drop_stream(STREAM).await.unwrap();
-    kore.run("batch inspect refund").text();
+    kore.run("batch inspect refund --keep 1h").text();
     assert_eq!(kore.client.commit_outcome(batch).await, first);
 }
 
@@ -148,7 +149,7 @@ async fn every_node_tells_a_retry_from_another_batch_after_a_table_is_dropped() 
     kore.client.create_table("holds").await.unwrap();
     let post = async |node, id: &str, value| {
         let put = serde_json::json!({"put": {"table": "holds", "key": "ann", "value": value}});
-        let http = kore.http(node).with("idempotency-key", id);
+        let http = kore.http(node).with("idempotency-key", id).with("idempotency-keep", "1h");
         http.batch(&serde_json::json!({"parts": [put]})).await
     };
     let ids = ["a", "b", "c", "d", "e", "f"];
@@ -174,7 +175,7 @@ async fn a_retry_under_a_users_longest_id_gets_its_outcome_after_a_drop() {
     kore.settle_leaders().await;
     let ann = kore.log_in(&kore.create_user("ann", "write:stream:*").await).await;
     let batch = |n: u32| {
-        let id = RequestId::chosen(format!("{n:x<256}").into(), HOUR);
+        let id = RequestId::undated(format!("{n:x<256}").into(), HOUR);
         Batch::new().append(STREAM, kore.event_on(0, "paid")).with_id(id)
     };
     let commit_all = || futures::future::join_all((0..16).map(|n| ann.commit_outcome(batch(n))));

@@ -66,7 +66,7 @@ impl Stuck {
         let value = format!("stuck{round}");
         let (at_home, away) = (kore.key_on(0, &value), kore.key_on(3, &value));
         let batch = Batch::new()
-            .with_id(RequestId::chosen(at_home.bytes.clone(), 60 * TEST_TIMEOUT))
+            .with_id(RequestId::undated(at_home.bytes.clone(), 60 * TEST_TIMEOUT))
             .put(at_home.clone(), value.clone())
             .put(away.clone(), value.clone())
             .append(STREAM, kore.event_on(0, &value))
@@ -141,7 +141,7 @@ async fn an_undecided_batch_delays_no_event_and_is_settled_after_its_coordinator
     let hasty = kore.client.with_timeout(BRIEFLY);
     // A client reports an unknown outcome if the refusal comes late, so only the node has a deadline.
     let barging = Batch::new().put(stuck.away.clone(), "barged in");
-    let barging = barging.with_id(RequestId::chosen(stuck.away.bytes.clone(), 60 * TEST_TIMEOUT));
+    let barging = barging.with_id(RequestId::undated(stuck.away.bytes.clone(), 60 * TEST_TIMEOUT));
     let options = Some(kore_wire::CallOptions::new(BRIEFLY).into());
     let request = pb::BatchRequest { batch: Some(barging.into()), options };
     let mut leader = kore.plain(3).await;

@@ -6,7 +6,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Batch(_message.Message):
-    __slots__ = ("id", "home", "conditions", "reads", "writes", "events", "offset_commits", "traceparent", "first_sent_ms", "checks_offsets")
+    __slots__ = ("id", "home", "conditions", "reads", "writes", "events", "offset_commits", "traceparent", "checks_offsets")
     ID_FIELD_NUMBER: _ClassVar[int]
     HOME_FIELD_NUMBER: _ClassVar[int]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -15,7 +15,6 @@ class Batch(_message.Message):
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     OFFSET_COMMITS_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
-    FIRST_SENT_MS_FIELD_NUMBER: _ClassVar[int]
     CHECKS_OFFSETS_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     home: int
@@ -25,9 +24,8 @@ class Batch(_message.Message):
     events: _containers.RepeatedCompositeFieldContainer[Append]
     offset_commits: _containers.RepeatedCompositeFieldContainer[OffsetCommit]
     traceparent: str
-    first_sent_ms: int
     checks_offsets: bool
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., home: _Optional[int] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., reads: _Optional[_Iterable[_Union[Key, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., events: _Optional[_Iterable[_Union[Append, _Mapping]]] = ..., offset_commits: _Optional[_Iterable[_Union[OffsetCommit, _Mapping]]] = ..., traceparent: _Optional[str] = ..., first_sent_ms: _Optional[int] = ..., checks_offsets: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., home: _Optional[int] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., reads: _Optional[_Iterable[_Union[Key, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., events: _Optional[_Iterable[_Union[Append, _Mapping]]] = ..., offset_commits: _Optional[_Iterable[_Union[OffsetCommit, _Mapping]]] = ..., traceparent: _Optional[str] = ..., checks_offsets: bool = ...) -> None: ...
 
 class RequestId(_message.Message):
     __slots__ = ("generated", "chosen")
@@ -46,14 +44,18 @@ class GeneratedId(_message.Message):
     def __init__(self, high: _Optional[int] = ..., low: _Optional[int] = ...) -> None: ...
 
 class ChosenId(_message.Message):
-    __slots__ = ("name", "keep_ms", "routing_key")
+    __slots__ = ("name", "keep_ms", "routing_key", "first_sent_ms", "undated")
     NAME_FIELD_NUMBER: _ClassVar[int]
     KEEP_MS_FIELD_NUMBER: _ClassVar[int]
     ROUTING_KEY_FIELD_NUMBER: _ClassVar[int]
+    FIRST_SENT_MS_FIELD_NUMBER: _ClassVar[int]
+    UNDATED_FIELD_NUMBER: _ClassVar[int]
     name: bytes
     keep_ms: int
     routing_key: bytes
-    def __init__(self, name: _Optional[bytes] = ..., keep_ms: _Optional[int] = ..., routing_key: _Optional[bytes] = ...) -> None: ...
+    first_sent_ms: int
+    undated: bool
+    def __init__(self, name: _Optional[bytes] = ..., keep_ms: _Optional[int] = ..., routing_key: _Optional[bytes] = ..., first_sent_ms: _Optional[int] = ..., undated: bool = ...) -> None: ...
 
 class Key(_message.Message):
     __slots__ = ("table", "bytes", "routing_key")

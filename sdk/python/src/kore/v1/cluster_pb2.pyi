@@ -167,20 +167,18 @@ class DescribeRequest(_message.Message):
     def __init__(self, known_version: _Optional[int] = ...) -> None: ...
 
 class ClusterDescription(_message.Message):
-    __slots__ = ("cluster", "node", "map", "leaders", "time_ms", "date_ms")
+    __slots__ = ("cluster", "node", "map", "leaders", "time_ms")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
     MAP_FIELD_NUMBER: _ClassVar[int]
     LEADERS_FIELD_NUMBER: _ClassVar[int]
     TIME_MS_FIELD_NUMBER: _ClassVar[int]
-    DATE_MS_FIELD_NUMBER: _ClassVar[int]
     cluster: int
     node: int
     map: ClusterMap
     leaders: _containers.RepeatedCompositeFieldContainer[Leadership]
     time_ms: int
-    date_ms: int
-    def __init__(self, cluster: _Optional[int] = ..., node: _Optional[int] = ..., map: _Optional[_Union[ClusterMap, _Mapping]] = ..., leaders: _Optional[_Iterable[_Union[Leadership, _Mapping]]] = ..., time_ms: _Optional[int] = ..., date_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, cluster: _Optional[int] = ..., node: _Optional[int] = ..., map: _Optional[_Union[ClusterMap, _Mapping]] = ..., leaders: _Optional[_Iterable[_Union[Leadership, _Mapping]]] = ..., time_ms: _Optional[int] = ...) -> None: ...
 
 class LeaderUpdates(_message.Message):
     __slots__ = ("leaders", "hot_partitions")

@@ -5,17 +5,13 @@ from typing import ClassVar as _ClassVar, Optional as _Optional
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CallOptions(_message.Message):
-    __slots__ = ("timeout_ms", "direct", "coordinator", "unconfirmed", "date_ms", "checks_id_age")
+    __slots__ = ("timeout_ms", "direct", "coordinator", "unconfirmed")
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     COORDINATOR_FIELD_NUMBER: _ClassVar[int]
     UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
-    DATE_MS_FIELD_NUMBER: _ClassVar[int]
-    CHECKS_ID_AGE_FIELD_NUMBER: _ClassVar[int]
     timeout_ms: int
     direct: bool
     coordinator: int
     unconfirmed: bool
-    date_ms: int
-    checks_id_age: bool
-    def __init__(self, timeout_ms: _Optional[int] = ..., direct: bool = ..., coordinator: _Optional[int] = ..., unconfirmed: bool = ..., date_ms: _Optional[int] = ..., checks_id_age: bool = ...) -> None: ...
+    def __init__(self, timeout_ms: _Optional[int] = ..., direct: bool = ..., coordinator: _Optional[int] = ..., unconfirmed: bool = ...) -> None: ...

@@ -73,7 +73,7 @@ impl Story {
                 let id = match (chosen, self.batches.get(name)) {
                     (Some(name), _) => {
                         let keep = keep.ok_or("a chosen ID needs `keep`")?.into();
-                        RequestId::chosen(notation::routed(name)?, keep)
+                        RequestId::undated(notation::routed(name)?, keep)
                     }
                     (None, Some(earlier)) => earlier.id.clone().expect("it was given one"),
                     (None, None) => self.generate_id(id.unwrap_or(*to).partition()),

@@ -116,8 +116,8 @@ impl Story {
         let groups = (0..6).map(|p| RaftGroupId(p).into()).chain([GroupId::Control]);
         let leaders = groups.map(|group| Leadership { group, leader, term }).collect();
         let map = Some(Arc::new(self.map.clone()));
-        let (time, date) = (self.time, self.time.map(|time| kore_model::CopyDate::new(0, time)));
-        Some(ClusterDescription { cluster: self.map.cluster, node, map, leaders, time, date })
+        let time = self.time;
+        Some(ClusterDescription { cluster: self.map.cluster, node, map, leaders, time })
     }
 
     fn send_leader_update(&mut self, node: NodeId, leader: NodeId, term: Term) {

@@ -91,71 +91,26 @@ fn only_a_batch_that_writes_is_given_an_id_and_that_on_its_home() {
     assert_eq!(story.map.catalog.partition_of_id(&story.id(1).unwrap()), Ok(PartitionId(4)));
 }
 
-fn pay_with_chosen_id(story: &mut Story, keep: Duration) -> u32 {
-    let batch = Batch { home: Some(P0), ..Batch::new().put(Key::new("orders", "7"), "paid") };
-    story.commit(batch.with_id(RequestId::chosen("pay/7".into(), keep)))
+fn payment(id: RequestId) -> Batch {
+    Batch { home: Some(P0), ..Batch::new().put(Key::new("orders", "7"), "paid").with_id(id) }
 }
 
 #[test]
-fn a_short_lived_id_is_sent_again_only_if_no_copy_can_have_run() {
+fn a_short_lived_id_is_sent_again_until_its_partition_calls_it_too_old() {
     let mut story = Story::new();
-    let call = pay_with_chosen_id(&mut story, Duration::from_secs(2));
-    story.answer(not_leader(Some(B)));
+    let id = RequestId::chosen("pay/7".into(), Timestamp(7), Duration::from_secs(2));
+    let call = story.commit(payment(id));
     story.answer(unknown(UnknownOutcome::Interrupted));
-    assert_eq!(story.sent_to(), [A, B]);
-    assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
-}
-
-#[test]
-fn a_call_in_doubt_ends_before_its_chosen_id_could_be_forgotten() {
-    let (mut story, spare) = (Story::new(), Duration::from_secs(1));
-    let call = pay_with_chosen_id(&mut story, limits::COPY_DELAY + spare);
-    story.answer(unknown(UnknownOutcome::Interrupted));
-    assert!(story.sent[1].1.options.timeout <= spare);
-    story.kill(A);
-    story.wait_ms(1000);
-    story.elect(B, Term(2));
-    story.wait_ms(1000);
+    story.answer(unknown(UnknownOutcome::TooOld));
     assert_eq!(story.sent_to(), [A, A]);
-    assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
+    assert_eq!(story.response(call), Some(unknown(UnknownOutcome::TooOld)));
 }
 
 #[test]
-fn a_copy_gets_a_new_date_only_until_one_may_have_run() {
-    let mut story = Story::new();
-    let call = pay_with_chosen_id(&mut story, Duration::from_secs(3600));
-    story.time = Some(Timestamp(70_000));
-    story.answer(unknown(UnknownOutcome::TooOld));
-    story.wait_ms(100);
-    story.answer(unknown(UnknownOutcome::Interrupted));
-    story.time = Some(Timestamp(90_000));
-    story.answer(unknown(UnknownOutcome::TooOld));
-    story.wait_ms(100);
-    story.answer(not_attempted(Invalid::IdReused));
-    let dates = Vec::from_iter(story.sent.iter().map(|(_, call)| call.options.date.unwrap().0));
-    assert!(dates[0] == 0 && (70_000..70_100).contains(&dates[1]), "{dates:?}");
-    assert_eq!(dates[2..], [dates[1]; 2]);
-    assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
-}
-
-#[test]
-fn calls_that_wait_for_a_date_do_not_use_the_retry_budget() {
-    let mut story = Story::new();
-    let keep = Duration::from_secs(3600);
-    let calls = Vec::from_iter((0..200).map(|_| pay_with_chosen_id(&mut story, keep)));
-    // The node does not know the date either, until the second round.
-    for (round, time) in [None, Some(Timestamp(70_000))].into_iter().enumerate() {
-        story.time = time;
-        for copy in 200 * round..200 * (round + 1) {
-            story.answer_copy(copy, unknown(UnknownOutcome::TooOld));
-        }
-        assert_eq!(story.sent.len(), 200 * (round + 1), "each retry has a backoff");
-        story.wait_ms(100);
-        assert!(story.finished.is_empty(), "{} calls have failed", story.finished.len());
-    }
-    (400..599).for_each(|copy| story.answer_copy(copy, committed()));
-    story.answer(busy(0));
-    story.wait_ms(100);
-    story.answer(committed());
-    assert!(calls.into_iter().all(|call| story.response(call) == Some(committed())));
+fn a_call_under_an_undated_id_ends_long_before_the_id_could_be_forgotten() {
+    let (keep, now) = (limits::UNDATED_KEEP_MIN, kore_model::Instant(0));
+    let request = kore_model::Request::Batch(payment(RequestId::undated("pay/7".into(), keep)));
+    let task = crate::policy::ClientTask::Request(request.into());
+    let call = crate::policy::pending_call::PendingCall::new(now, task, 2 * keep);
+    assert!(call.timeout() + limits::TIMEOUT + limits::COPY_DELAY < keep);
 }

@@ -29,11 +29,10 @@ use super::error::{HttpError, malformed};
 use super::guard::HttpConnection;
 use super::{GatewayState, HttpGateway, json_response, rfc3339};
 use crate::api::Api;
-use crate::os::clock;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
 
-/// How long an `Idempotency-Key` is remembered by default: a day, as is usual for payment APIs.
+/// How long an `Idempotency-Key` is remembered from its first send, by default: a day, as is usual for payment APIs.
 const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);
 
 /// The query parameters of a batch.
@@ -66,8 +65,7 @@ pub async fn batch(
     let id = request_id(&headers)?;
     let (batch, size) = read_batch(body, api.memory.requests.claim(&connection.evictor)).await?;
     let trace = header(&headers, Batch::TRACEPARENT).ok().flatten().unwrap_or_default();
-    let first_sent = first_sent(&headers)?;
-    let batch = Batch { id: id.clone(), first_sent, ..batch.with_traceparent(trace) };
+    let batch = Batch { id: id.clone(), ..batch.with_traceparent(trace) };
     let request = Request::Batch(batch);
     let CallResponse { generated_id, response, .. } =
         call(api, &principal, request, size, time).await?;
@@ -104,28 +102,14 @@ async fn ask(
 ) -> Result<HttpResponse, HttpError> {
     let answer = async {
         let (api, id) = (gateway.api()?, required_id(headers)?);
-        let (sent, time) = (first_sent(headers)?, parameters?.timeout);
-        let response = response_to(api, principal, &id, sent, time, question).await?;
+        let (request, time) = (question(id.clone()), parameters?.timeout);
+        let response = call(api, principal, request, 0, time).await?.response;
         respond(Some(id), response)
     };
     answer.await.map_err(HttpError::unanswered)
 }
 
-/// The response to the question, or "too old" where that could hide a commit that has been forgotten.
-async fn response_to(
-    api: &Api,
-    principal: &Principal,
-    id: &RequestId,
-    first_sent: Option<Timestamp>,
-    timeout: Option<Duration>,
-    question: fn(RequestId) -> Request,
-) -> Result<Response, HttpError> {
-    let deadline = clock::instant() + timeout.unwrap_or(DEFAULT_TIMEOUT);
-    let called = call(api, principal, question(id.clone()), 0, timeout).await?;
-    Ok(api.check_age(id, first_sent, called.response, deadline).await?)
-}
-
-/// When the caller first sent the batch that it asks about, if it says.
+/// When the caller first sent the batch, if it says.
 fn first_sent(headers: &HeaderMap) -> Result<Option<Timestamp>, HttpError> {
     let refusal = || malformed("Idempotency-First-Sent is no time, such as 2027-01-31T09:00:00Z");
     let text = header(headers, "idempotency-first-sent")?;
@@ -208,18 +192,7 @@ async fn call(
         .reserve_task(principal, RequestCost::of(size))
         .inspect_err(crate::metrics::not_attempted)?;
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
-    let call = Call {
-        correlation_id: 0,
-        options: CallOptions {
-            timeout,
-            direct: false,
-            coordinator: None,
-            unconfirmed: false,
-            date: None,
-            checks_id_age: true,
-        },
-        request,
-    };
+    let call = Call { correlation_id: 0, options: CallOptions::new(timeout), request };
     Ok(api.call(principal, call, permit).await)
 }
 
@@ -236,11 +209,18 @@ pub fn check_content_type(headers: &HeaderMap) -> Result<(), HttpError> {
 pub fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
     let keep = header(headers, "idempotency-keep")?.map(duration::parse).transpose();
     let keep = keep.map_err(|why| malformed(format!("Idempotency-Keep is no duration: {why}")))?;
+    let first_sent = first_sent(headers)?;
     match (header(headers, "idempotency-key")?, header(headers, "kore-request-id")?) {
+        (Some(_), None) if first_sent.is_none() && keep.is_none() => Err(malformed(
+            "an Idempotency-Key needs Idempotency-First-Sent, the time of the batch's first send, which \
+             every retry repeats. Or send only Idempotency-Keep, such as `24h`: a retry after that \
+             time is then applied again",
+        )),
         (Some(key), None) => {
             // The IETF's draft puts the key in quotes, but most clients leave them out.
             let key = key.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(key);
-            Ok(Some(RequestId::chosen(key.to_owned().into(), keep.unwrap_or(KEEP_DEFAULT))))
+            let (name, keep) = (key.to_owned().into(), keep.unwrap_or(KEEP_DEFAULT));
+            Ok(Some(RequestId::Chosen { name, routing_key: None, first_sent, keep }))
         }
         (Some(_), Some(_)) => Err(malformed("send Idempotency-Key or Kore-Request-Id, not both")),
         (None, _) if keep.is_some() => Err(malformed("Idempotency-Keep needs an Idempotency-Key")),

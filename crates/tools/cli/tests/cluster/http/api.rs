@@ -32,7 +32,8 @@ pub fn replay_of(first: &Value) -> Value {
 #[tokio::test]
 async fn each_outcome_has_its_status_and_a_retry_gets_the_first_answer() {
     let mut kore = Kore::start_with_http(3).await;
-    let keyed = |node, id| kore.http(node).with("idempotency-key", id);
+    let keyed =
+        |node, id| kore.http(node).with("idempotency-key", id).with("idempotency-keep", "1h");
     let first = keyed(0, "pay-1").batch(&claim("order/1")).await.json(200);
     assert_eq!((&first["outcome"], &first["request_id"]), (&json!("committed"), &json!("pay-1")));
     assert_eq!(first["events"], json!([{ "partition": 2, "offset": 0 }]));
@@ -107,7 +108,7 @@ async fn mistakes_and_other_web_pages_are_refused_and_change_nothing() {
     for (client, body, status) in [
         (http.clone(), &misspelt, 400),
         (http.clone(), &large, 413),
-        (http.with("idempotency-key", ""), &good, 400),
+        (http.with("idempotency-key", "").with("idempotency-keep", "1h"), &good, 400),
         (http.with("idempotency-key", "clé"), &good, 400),
         (http.with("idempotency-key", "k").with("idempotency-keep", "soon"), &good, 400),
         (http.with("content-type", "text/plain"), &good, 415),
@@ -151,7 +152,7 @@ async fn senders_that_stall_are_cut_off_and_keep_nobody_out() {
         _ = soon(socket.write_all(&[head.as_bytes(), &vec![b' '; size]].concat())).await;
         stalled.push(socket);
     }
-    let http = kore.http(0).with("idempotency-key", "pay-1");
+    let http = kore.http(0).with("idempotency-key", "pay-1").with("idempotency-keep", "1h");
     until("a batch commits", async || {
         let answer = http.send("POST", "/v1/batch", Some(&claim("order/1"))).await;
         answer.is_ok_and(|answer| answer.status == 200)
@@ -205,7 +206,9 @@ async fn every_batch_is_applied_and_tailed_once_while_nodes_are_killed() {
             let mut attempt = writer + placed.len();
             until("the batch has committed", async || {
                 attempt += 1;
-                let node = nodes[attempt % NODES].with("idempotency-key", &id);
+                let node = nodes[attempt % NODES]
+                    .with("idempotency-key", &id)
+                    .with("idempotency-keep", "1h");
                 let Ok(answer) = node.send("POST", "/v1/batch", Some(&batch)).await else {
                     return false;
                 };

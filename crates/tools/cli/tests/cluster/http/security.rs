@@ -70,7 +70,8 @@ fn payment(order: &str) -> Value {
 pub async fn status(http: &Http, route: &str) -> u16 {
     let path = route.replace("{table}", TABLE).replace("{stream}", STREAM);
     let path = path.replace("{key}", "k").replace("{partition}", "0");
-    let keyed = http.with("idempotency-key", "tried");
+    let now = humantime::format_rfc3339(std::time::SystemTime::now()).to_string();
+    let keyed = http.with("idempotency-key", "tried").with("idempotency-first-sent", &now);
     let opened = match route {
         "/v1/batch" => keyed.open("POST", "/v1/batch?timeout=55s", Some(&payment("tried"))).await,
         "/v1/batch/outcome" => keyed.open("GET", route, None).await,
@@ -200,7 +201,9 @@ async fn an_idempotency_key_is_private_to_its_user_on_every_node() {
     let grants = ["write:table:*", "write:stream:*"];
     let (alice, bob) = (user(&kore, "alice", &grants).await, user(&kore, "bob", &grants).await);
     let pay = async |node, token, order| {
-        let http = bearer(&kore.http(node), token).with("idempotency-key", "pay-1");
+        let http = bearer(&kore.http(node), token)
+            .with("idempotency-key", "pay-1")
+            .with("idempotency-keep", "1h");
         http.batch(&payment(order)).await.json(200)
     };
     let first = pay(0, &alice, "alice's").await;

@@ -22,7 +22,10 @@ async fn a_trace_reaches_events_through_any_node_and_a_retry_may_have_another() 
     };
     let body = json!({ "parts": [{ "append": { "stream": STREAM, "key": "k", "value": "v" } }] });
     for node in 0..3 {
-        let http = kore.http(node).with("idempotency-key", &format!("pay-{node}"));
+        let http = kore
+            .http(node)
+            .with("idempotency-key", &format!("pay-{node}"))
+            .with("idempotency-keep", "1h");
         let first = http.with("traceparent", &trace(node)).batch(&body).await.json(200);
         for retry in [http.with("traceparent", &trace(9)), http.with("traceparent", "junk"), http] {
             assert_eq!(retry.batch(&body).await.json(200), super::api::replay_of(&first));

@@ -17,7 +17,7 @@ async fn root_frees_a_node_that_outcomes_have_filled() {
     let user = kore.log_in(&kore.create_user("app", "admin:table:*").await).await;
     user.put(key("large"), vec![7; 60_000]).await.unwrap();
     let batch = |number: usize| {
-        let id = RequestId::chosen(number.to_string().into(), limits::LIFETIME);
+        let id = RequestId::undated(number.to_string().into(), limits::LIFETIME);
         Batch::new().read(key("large")).add(key("count"), Add::unbounded(1)).with_id(id)
     };
     let impatient = user.with_timeout(Duration::from_secs(2));

@@ -31,7 +31,11 @@ async fn a_call_that_needs_two_rights_is_refused_with_one() {
     assert_eq!(refusal(client.consumer("ledger2", STREAM).join().await), {
         denied("other", "read:stream:payments")
     });
-    let cancel = Rpc::Call(Request::Cancel(RequestId::chosen("pay/7".into(), TEST_TIMEOUT)));
+    let cancel = Rpc::Call(Request::Cancel(RequestId::chosen(
+        "pay/7".into(),
+        std::time::SystemTime::now(),
+        10 * TEST_TIMEOUT,
+    )));
     let refused = try_rpc(kore.grpc(0, &kore.settings(&reader)), cancel).await;
     assert_eq!(refused, Some(denied("reader", "write:table:<any>")));
     let created = client.create_table_with_changes("order", "changes", Retention::default()).await;
@@ -182,7 +186,7 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
     assert!(again.is_replayed(), "{again:?}");
     assert_eq!(again.ignoring_replay(), response.ignoring_replay());
 
-    let chosen = RequestId::chosen("pay/7".into(), Duration::from_secs(600));
+    let chosen = RequestId::undated("pay/7".into(), Duration::from_secs(600));
     for id in [by_node, kore.client.generate_id(&batch("")), chosen] {
         let with_id = |value| batch(value).with_id(id.clone());
         let first = committed(kore.log_in(&ann).await.commit_outcome(with_id("ann")).await);

@@ -35,7 +35,7 @@ async fn send(kore: &Kore, route: &str, token: Option<Token>) -> Verdict {
         }
         200 => Verdict::Served,
         // These describe the batch, which was never sent.
-        404 | 504 if ID_ROUTES.contains(&route) => Verdict::Served,
+        404 | 409 if ID_ROUTES.contains(&route) => Verdict::Served,
         other => Verdict::Failed(other.to_string()),
     }
 }

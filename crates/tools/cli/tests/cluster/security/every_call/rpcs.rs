@@ -21,14 +21,8 @@ use crate::support::users::grants;
 use crate::support::{STREAM, TABLE, TEST_TIMEOUT, key};
 
 pub const FIRST: StreamPartition = StreamPartition(0);
-const OPTIONS: CallOptions = CallOptions {
-    timeout: TEST_TIMEOUT,
-    direct: false,
-    coordinator: None,
-    unconfirmed: false,
-    date: None,
-    checks_id_age: false,
-};
+const OPTIONS: CallOptions =
+    CallOptions { timeout: TEST_TIMEOUT, direct: false, coordinator: None, unconfirmed: false };
 
 #[derive(Clone, Debug)]
 pub enum Rpc {
@@ -132,7 +126,7 @@ pub fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     let scan = || Request::Scan(kore_model::Scan::new(TABLE).into());
     let merged = || Request::Scan(kore_model::Scan::new(TABLE).reversed().live().into());
     let ordered = MetadataChange::CreateOrderedTable { table: "new".into(), changes: None };
-    let id = || RequestId::chosen("pay/7".into(), TEST_TIMEOUT);
+    let id = || RequestId::chosen("pay/7".into(), std::time::SystemTime::now(), 10 * TEST_TIMEOUT);
     let (table, stream) = ("new".into(), TABLE.into());
     let with_changes = MetadataChange::CreateTableWithChanges { table, stream, retention };
     let admin = Some("admin:cluster");

@@ -25,16 +25,12 @@ public final class Batch {
 
   private final dev.kore.proto.v1.Batch.Builder message = dev.kore.proto.v1.Batch.newBuilder();
 
-  /** The application's own ID, or null. */
-  RequestId id;
-
   /** Starts an empty batch. */
   public Batch() {}
 
   /** Sets the request ID. A batch without one gets a new ID each time that it is committed. */
   public Batch withId(RequestId id) {
     message.setId(id.message);
-    this.id = id;
     return this;
   }
 

@@ -8,7 +8,7 @@ import java.security.SecureRandom;
 import java.util.SplittableRandom;
 
 /** Commits a batch. Every copy has the same request ID, unless no copy has run under it. */
-sealed class BatchCall extends Call<Receipt> permits ChosenIdCall {
+final class BatchCall extends Call<Receipt> {
   /** The most parts and headers that a node decodes. More would close the connection. */
   private static final int ELEMENTS_MAX = 270_336;
 
@@ -31,13 +31,6 @@ sealed class BatchCall extends Call<Receipt> permits ChosenIdCall {
       renewId();
       mayRenewId = true;
     }
-  }
-
-  /** Returns the call for an application's batch, whose ID may be null. */
-  static BatchCall of(Router router, dev.kore.proto.v1.Batch batch, RequestId id, long timeout) {
-    return id != null && id.message.hasChosen()
-        ? new ChosenIdCall(router, batch, id, timeout)
-        : new BatchCall(router, batch);
   }
 
   static long random() {

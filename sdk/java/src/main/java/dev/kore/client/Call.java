@@ -10,8 +10,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
  * One request across all its copies. Its steps run one after another, on whichever thread ends the
@@ -35,8 +33,11 @@ abstract class Call<T> {
   /** The longest that a node works on a request. */
   private static final long NODE_TIMEOUT_MS_MAX = 60_000;
 
-  /** How late a copy may arrive. It is TCP's maximum segment lifetime. */
-  static final long COPY_DELAY_MS = 120_000;
+  /**
+   * Half of an undated ID's shortest time to keep, so that no copy of a call finds the ID
+   * forgotten.
+   */
+  private static final long UNDATED_TIMEOUT_MAX = 300_000 * Time.MS;
 
   final Router router;
 
@@ -48,74 +49,7 @@ abstract class Call<T> {
 
   long deadline;
 
-  private final CompletableFuture<T> result =
-      new CompletableFuture<>() {
-        @Override
-        public boolean cancel(boolean mayInterrupt) {
-          noteIfUnanswered();
-          return super.cancel(mayInterrupt);
-        }
-
-        @Override
-        public boolean completeExceptionally(Throwable failure) {
-          // Any other failure is the application's own, as from `orTimeout`.
-          if (!(failure instanceof KoreException)) {
-            noteIfUnanswered();
-          }
-          return super.completeExceptionally(failure);
-        }
-
-        @Override
-        public boolean complete(T value) {
-          // Any other value is the application's own, as from `completeOnTimeout`.
-          if (value == null || value != decoded) {
-            noteIfUnanswered();
-          }
-          return super.complete(value);
-        }
-
-        @Override
-        public T get() throws InterruptedException, ExecutionException {
-          try {
-            return super.get();
-          } catch (InterruptedException e) {
-            noteUnsettled();
-            throw e;
-          } finally {
-            noteEndOfWait();
-          }
-        }
-
-        @Override
-        public T get(long timeout, TimeUnit unit)
-            throws InterruptedException, ExecutionException, TimeoutException {
-          try {
-            return super.get(timeout, unit);
-          } catch (InterruptedException | TimeoutException e) {
-            noteUnsettled();
-            throw e;
-          } finally {
-            noteEndOfWait();
-          }
-        }
-
-        @Override
-        public T join() {
-          try {
-            return super.join();
-          } finally {
-            noteEndOfWait();
-          }
-        }
-
-        private void noteIfUnanswered() {
-          if (!isDone()) {
-            noteUnsettled();
-          }
-        }
-      };
-
-  private T decoded;
+  private final CompletableFuture<T> result = new CompletableFuture<>();
   private Executor executor;
   private long began;
 
@@ -137,9 +71,6 @@ abstract class Call<T> {
   private Reason unknown;
 
   private NotAttemptedException lastRefusal;
-
-  /** The date of a chosen ID's first copy that may have run, or else of its last. */
-  private long dateMs;
 
   /** Set if the call repeats one that has just failed. Each copy then needs a turn. */
   private boolean isRepeat;
@@ -208,24 +139,11 @@ abstract class Call<T> {
     return failure;
   }
 
-  /** Returns whether the call goes on with another request after this response, or throws. */
-  boolean hasNextStep(CallResponse response) {
-    return false;
-  }
-
-  /** Returns how far back a copy must be dated, so that it cannot outlive its ID. */
-  long overdueMs() {
-    return 0;
-  }
-
-  /** The caller stops waiting, although the request may have run. */
-  void noteUnsettled() {}
-
-  /** The caller has this call's result, unless {@link #noteUnsettled} has said otherwise. */
-  void noteEndOfWait() {}
-
   /** Starts the call. Cancelling the future stops its retries. */
   final CompletableFuture<T> start(long timeout, Executor executor) {
+    if (id != null && id.message.getChosen().getUndated()) {
+      timeout = Math.min(timeout, UNDATED_TIMEOUT_MAX);
+    }
     this.executor = executor;
     began = Time.now();
     deadline = began + timeout + hold;
@@ -291,13 +209,6 @@ abstract class Call<T> {
                 (int)
                     Math.min(
                         Math.max((deadline - now) / 10 * 9 / Time.MS, 1), NODE_TIMEOUT_MS_MAX));
-    if (isDated()) {
-      long nowMs = Math.max(router.clock.dateMs() - overdueMs(), 0);
-      // A copy that had no date cannot have run.
-      dateMs = unknown == null || dateMs == 0 ? nowMs : dateMs;
-      long keepMs = id.message.getChosen().getKeepMs();
-      options.setDateMs(laterDateMs(dateMs, nowMs, keepMs));
-    }
     if (coordinator != ClusterMap.NO_GROUP) {
       group = coordinator;
       options.setCoordinator(coordinator);
@@ -343,32 +254,8 @@ abstract class Call<T> {
     attempt();
   }
 
-  /**
-   * Returns the date for a later copy of a call, whose first copy that may have run had the date
-   * {@code first}. It trails {@code now}, so that the copy is not too old. But it stops where the
-   * copy could outlive the ID. It is odd if it has moved on from {@code first}, and even otherwise.
-   */
-  static long laterDateMs(long first, long now, long keepMs) {
-    long even = first & ~1L;
-    long trailing = Math.max(now - COPY_DELAY_MS / 2, even);
-    long date = even + Math.min(trailing - even, Math.max(keepMs - COPY_DELAY_MS, 0));
-    return date == even ? even : (date - 1) | 1;
-  }
-
-  /** Returns whether this is a batch that may run under a chosen ID. */
-  boolean isDated() {
-    return id != null && id.message.hasChosen() && !isRepeatable();
-  }
-
   final void onResponse(CallResponse response) {
-    if (isDated() && response.getUnknown() == UnknownOutcome.UNKNOWN_OUTCOME_TOO_OLD) {
-      // Only this copy was refused, for its date. The next may have a better one.
-      router.requestRefreshFrom(sentTo);
-      lastRefusal =
-          NotAttemptedException.passing(Reason.UNAVAILABLE, "the copy's date was refused");
-      // That is no sign of overload, and all of the client's calls share the date.
-      retryAfter(Time.backoff(copies - 1), true);
-    } else if (response.hasUnknown()) {
+    if (response.hasUnknown()) {
       onLost(reasonOf(response.getUnknown()));
     } else if (response.hasNotAttempted()) {
       onRefusal(response.getNotAttempted());
@@ -385,16 +272,11 @@ abstract class Call<T> {
       router.repeats.noteServed(isRepeat, lastSent, deadline - began);
       T value;
       try {
-        if (hasNextStep(response)) {
-          router.after(0, this::attempt);
-          return;
-        }
         value = decode(response);
       } catch (RuntimeException failure) {
         fail(failure);
         return;
       }
-      decoded = value;
       deliver(() -> result.complete(value));
     }
   }
@@ -410,11 +292,6 @@ abstract class Call<T> {
   /** Handles a copy that may have run. */
   final void onLost(Reason reason) {
     unknown = reason;
-    // That copy may have started the ID's lifetime, and no other may outlive it.
-    if (isDated()) {
-      long spareMs = id.message.getChosen().getKeepMs() - COPY_DELAY_MS;
-      deadline = began + Math.min((deadline - began) / Time.MS, spareMs) * Time.MS;
-    }
     if (reason == Reason.TOO_OLD) {
       router.requestRefresh(ClusterMap.CONTROL);
       giveUp();
@@ -457,13 +334,9 @@ abstract class Call<T> {
     if (!isFree || copies > IMMEDIATE_RETRIES) {
       pause += Time.backoff(copies - 1);
     }
-    retryAfter(pause, hasLostLeader);
-  }
-
-  private void retryAfter(long pause, boolean isExemptFromBudget) {
     if (Time.now() + pause >= retryCutoff
         || router.isClosed
-        || !(isExemptFromBudget || router.budget.spend())) {
+        || !(hasLostLeader || router.budget.spend())) {
       giveUp();
     } else {
       router.after(pause, this::attempt);

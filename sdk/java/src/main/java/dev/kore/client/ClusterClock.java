@@ -18,7 +18,6 @@ final class ClusterClock {
 
   volatile LongSupplier wall = System::currentTimeMillis;
   private volatile Reading reading;
-  private volatile Reading date;
   private volatile boolean isWallFast;
   private volatile long wallLeadMs;
   private volatile long lastTimely;
@@ -32,19 +31,6 @@ final class ClusterClock {
       }
       lastTimely = now;
     }
-  }
-
-  void observeDate(long dateMs) {
-    date = new Reading(dateMs, Time.now());
-  }
-
-  /**
-   * Returns the date for a copy of a batch with a chosen ID. No wall clock counts for it. Until a
-   * node has told us the date, it is one that is always too old.
-   */
-  long dateMs() {
-    Reading last = date;
-    return last == null ? 0 : last.clusterMs + (Time.now() - last.at) / Time.MS;
   }
 
   void distrustWall() {

@@ -176,7 +176,7 @@ public final class GroupConsumer implements AutoCloseable {
     if (!commits.isEmpty()) {
       whole.addOffsetCommits(config.offsetCommit(member(), commits));
     }
-    return BatchCall.of(router, whole.build(), batch.id, timeout).await(timeout);
+    return new BatchCall(router, whole.build()).await(timeout);
   }
 
   /**

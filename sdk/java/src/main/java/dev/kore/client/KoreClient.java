@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.kore.proto.v1.AlterClusterRequest;
 import dev.kore.proto.v1.StreamInfo;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -104,12 +103,12 @@ public final class KoreClient implements AutoCloseable {
    * @throws UnknownOutcomeException if it may have committed, or may still commit
    */
   public Receipt commit(Batch batch) {
-    return BatchCall.of(router, batch.message(), batch.id, timeout).await(timeout);
+    return new BatchCall(router, batch.message()).await(timeout);
   }
 
   /** Like {@link #commit}. Concurrent calls may commit in any order. */
   public CompletableFuture<Receipt> commitAsync(Batch batch) {
-    return BatchCall.of(router, batch.message(), batch.id, timeout).start(timeout, executor);
+    return new BatchCall(router, batch.message()).start(timeout, executor);
   }
 
   /**
@@ -250,8 +249,7 @@ public final class KoreClient implements AutoCloseable {
    * Reason#CANCELLED}, so that its batch can never commit. A batch that has committed stays
    * committed. It is safe to retry.
    *
-   * <p>A chosen ID does not show its age, so its batch may have committed and been forgotten. Its
-   * cancellation is therefore unknown, as {@link Reason#TOO_OLD}. Use {@link #cancelSince} for it.
+   * <p>A chosen ID needs the first send and the time to keep that its batch was sent with.
    */
   public Receipt cancel(RequestId id) {
     return new OutcomeCall(router, id, true).await(timeout);
@@ -259,22 +257,6 @@ public final class KoreClient implements AutoCloseable {
 
   public CompletableFuture<Receipt> cancelAsync(RequestId id) {
     return new OutcomeCall(router, id, true).start(timeout, executor);
-  }
-
-  /**
-   * Like {@link #cancel}, for a chosen ID. It must have the time to keep that the batch was sent
-   * with.
-   *
-   * @throws UnknownOutcomeException with {@link Reason#TOO_OLD} if the batch may have committed and
-   *     been forgotten. The ID is still cancelled.
-   */
-  public Receipt cancelSince(RequestId id, Instant firstSent) {
-    return new OutcomeCall(router, id, true, new FirstSend(firstSent)).await(timeout);
-  }
-
-  public CompletableFuture<Receipt> cancelSinceAsync(RequestId id, Instant firstSent) {
-    var call = new OutcomeCall(router, id, true, new FirstSend(firstSent));
-    return call.start(timeout, executor);
   }
 
   /**

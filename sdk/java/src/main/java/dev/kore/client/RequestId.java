@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Identifies a batch across its retries. A batch is applied at most once under one ID, and every
@@ -19,33 +18,38 @@ public final class RequestId implements Serializable {
 
   final dev.kore.proto.v1.RequestId message;
 
-  /** When the first call under a chosen ID began whose outcome is still unknown, or null. */
-  final AtomicReference<FirstSend> unsettled = new AtomicReference<>();
-
-  private final FirstSend firstSent;
-
   RequestId(dev.kore.proto.v1.RequestId message) {
-    this(message, null);
-  }
-
-  private RequestId(dev.kore.proto.v1.RequestId message, FirstSend firstSent) {
     this.message = message;
-    this.firstSent = firstSent;
   }
 
   /**
-   * Returns an ID that the application picks, like an idempotency key. The cluster remembers it for
-   * {@code keep}. A later retry is not applied again if it has this very object, after an unknown
-   * outcome, or an ID from {@link #withFirstSent}. An asynchronous commit's outcome counts as
-   * unknown until {@code get} or {@code join} on its own future has given it.
+   * Returns an ID that the application picks, like an idempotency key. A retry that gives the same
+   * {@code firstSent} is never applied again: {@code keep} after that, it is {@link
+   * Reason#TOO_OLD}.
+   *
+   * @param firstSent when its batch was first sent. Note it once, before that send, and store it
+   *     with the name if the program may restart.
    */
-  public static RequestId chosen(String name, Duration keep) {
-    return of(named(name, keep));
+  public static RequestId chosen(String name, Instant firstSent, Duration keep) {
+    Objects.requireNonNull(firstSent, "give the time of the first send, or use RequestId.undated");
+    return of(named(name, keep).setFirstSentMs(Math.max(firstSent.toEpochMilli(), 0)));
   }
 
-  /** Returns a chosen ID on the partition of a routing key, which is part of the ID. */
-  public static RequestId chosen(String name, Duration keep, String routingKey) {
-    return of(named(name, keep).setRoutingKey(ByteString.copyFromUtf8(routingKey)));
+  /**
+   * Returns a chosen ID with no time of its first send. It is new again {@code keep} after its
+   * batch ran, and a retry is then applied a second time. It cannot be cancelled, and {@code keep}
+   * must be at least 10 minutes.
+   */
+  public static RequestId undated(String name, Duration keep) {
+    return of(named(name, keep).setUndated(true));
+  }
+
+  /** Returns this chosen ID on the partition of a routing key, which becomes part of the ID. */
+  public RequestId routedBy(String routingKey) {
+    if (!message.hasChosen()) {
+      throw new IllegalStateException("only a chosen ID has a routing key");
+    }
+    return of(message.getChosen().toBuilder().setRoutingKey(ByteString.copyFromUtf8(routingKey)));
   }
 
   /** Reads the text of an ID that a client generated: 32 hex digits. */
@@ -55,24 +59,6 @@ public final class RequestId implements Serializable {
     }
     return of(
         HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
-  }
-
-  /** Returns this chosen ID with the time at which its batch was first sent, for a retry. */
-  public RequestId withFirstSent(Instant firstSent) {
-    var dated = new RequestId(message, new FirstSend(Objects.requireNonNull(firstSent)));
-    dated.unsettled.set(unsettled.get());
-    return dated;
-  }
-
-  /** Returns when an earlier call may first have run the batch, or null. */
-  FirstSend firstSent() {
-    FirstSend own = unsettled.get();
-    return firstSent == null || own != null && own.ageMs() > firstSent.ageMs() ? own : firstSent;
-  }
-
-  /** An application's stored ID may have only the message. */
-  private Object readResolve() {
-    return unsettled == null ? new RequestId(message) : this;
   }
 
   static RequestId generated(long timeMs, int home, long random) {

@@ -379,9 +379,6 @@ final class Router {
     if (description.getMap().getVersion() > map.version()) {
       setMap(new ClusterMap(description.getMap()));
     }
-    if (description.hasDateMs()) {
-      clock.observeDate(description.getDateMs());
-    }
     if (description.hasTimeMs()) {
       clock.observe(description.getTimeMs(), askedAt);
     }

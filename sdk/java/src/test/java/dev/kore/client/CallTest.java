@@ -2,8 +2,6 @@ package dev.kore.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -26,12 +24,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -148,14 +142,6 @@ class CallTest {
   }
 
   @Test
-  void theDateOfLaterCopiesTrailsThePresentUntilTheyCouldOutliveTheId() {
-    assertEquals(1000, Call.laterDateMs(1000, 61_000, 600_000));
-    assertEquals(139_999, Call.laterDateMs(1000, 200_000, 600_000));
-    assertEquals(480_999, Call.laterDateMs(1000, 900_000, 600_000));
-    assertEquals(1000, Call.laterDateMs(1001, 900_000, 60_000));
-  }
-
-  @Test
   void everyCopyIsTheSameBatch() {
     respondWith(INTERRUPTED, BUSY, CallResponse.newBuilder(), COMMITTED);
     Receipt receipt = client.commit(batch);
@@ -229,17 +215,6 @@ class CallTest {
   }
 
   @Test
-  void anEmptyBudgetDoesNotStopTheRetryOfRefusedDates() {
-    var tooOld = CallResponse.newBuilder().setUnknown(UnknownOutcome.UNKNOWN_OUTCOME_TOO_OLD);
-    respondWith(COMMITTED, tooOld, tooOld, COMMITTED);
-    client.commit(batch);
-    assertEquals(
-        50, Stream.generate(client.router.budget::spend).takeWhile(isPaid -> isPaid).count());
-    client.commit(batch.withId(RequestId.chosen("pay", Duration.ofHours(1))));
-    assertEquals(4, calls.size());
-  }
-
-  @Test
   void closingEndsACallInFlightAsUnknown() throws InterruptedException {
     var future = client.commitAsync(batch);
     calls.take();
@@ -258,65 +233,6 @@ class CallTest {
     assertTrue(
         assertThrows(UnknownOutcomeException.class, () -> client.commit(batch)).id().isPresent());
     assertTrue(Thread.interrupted());
-  }
-
-  @Test
-  void aReceiptThatNobodyWaitsForLeavesTheIdWithItsFirstSend() {
-    respondWith(COMMITTED);
-    client.commit(batch);
-    var id = RequestId.chosen("pay", Duration.ofHours(1));
-    // The node cannot respond meanwhile.
-    synchronized (this) {
-      client.commitAsync(new Batch().put(Key.of("t", "k"), "v").withId(id)).cancel(false);
-    }
-    client.commit(batch);
-    assertEquals(3, calls.size());
-    assertNotNull(id.firstSent());
-  }
-
-  @Test
-  void everyWayToStopWaitingLeavesTheIdWithItsFirstSend() {
-    respondWith(COMMITTED);
-    client.commit(batch);
-    List<Consumer<CompletableFuture<Receipt>>> ways =
-        List.of(
-            it -> assertThrows(TimeoutException.class, () -> it.get(1, TimeUnit.MILLISECONDS)),
-            it -> it.completeOnTimeout(null, 1, TimeUnit.MILLISECONDS).join(),
-            it -> {
-              Thread.currentThread().interrupt();
-              assertThrows(InterruptedException.class, it::get);
-            });
-    for (var stopWaiting : ways) {
-      var id = RequestId.chosen("pay", Duration.ofHours(1));
-      // The node cannot respond meanwhile.
-      synchronized (this) {
-        stopWaiting.accept(client.commitAsync(new Batch().put(Key.of("t", "k"), "v").withId(id)));
-      }
-      client.commit(batch);
-      assertNotNull(id.firstSent());
-    }
-  }
-
-  @Test
-  void aReceiptThatItsCallerTakesLeavesTheIdFreeForAnotherUse() throws Exception {
-    respondWith(COMMITTED);
-    var id = RequestId.chosen("pay", Duration.ofHours(1));
-    Batch named = new Batch().put(Key.of("t", "k"), "v").withId(id);
-    client.commit(named);
-    assertNull(id.firstSent());
-    client.commitAsync(named).join();
-    assertNull(id.firstSent());
-    client.commitAsync(named).get(1, TimeUnit.MINUTES);
-    assertNull(id.firstSent());
-  }
-
-  @Test
-  void aReceiptThatOnlyADerivedFutureGetsLeavesTheIdWithItsFirstSend() {
-    respondWith(COMMITTED);
-    var id = RequestId.chosen("pay", Duration.ofHours(1));
-    var receipt = client.commitAsync(new Batch().put(Key.of("t", "k"), "v").withId(id));
-    CompletableFuture.allOf(receipt).join();
-    assertNotNull(id.firstSent());
   }
 
   @Test

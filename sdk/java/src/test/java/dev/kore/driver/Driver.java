@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,6 @@ public final class Driver {
 
   private final KoreClient client;
   private final Map<String, AutoCloseable> readers = new ConcurrentHashMap<>();
-  private final Map<String, Batch> kept = new ConcurrentHashMap<>();
 
   private Driver(KoreClient client) {
     this.client = client;
@@ -102,24 +100,8 @@ public final class Driver {
               reader instanceof GroupConsumer it
                   ? it.commit(batch)
                   : isAsync ? client.commitAsync(batch).join() : client.commit(batch));
-      case "retry" -> {
-        var id = Values.id(request.getAsJsonObject("batch").getAsJsonObject("id"));
-        var sentMs = request.get("first_sent_ms");
-        Batch retry =
-            sentMs == null
-                ? kept.computeIfAbsent(id.toString(), it -> batch)
-                : batch.withId(id.withFirstSent(Instant.ofEpochMilli(sentMs.getAsLong())));
-        yield Values.of(isAsync ? client.commitAsync(retry).join() : client.commit(retry));
-      }
       case "inspect" -> Values.of(client.inspect(Values.id(request.getAsJsonObject("id"))));
-      case "cancel" -> {
-        var id = Values.id(request.getAsJsonObject("id"));
-        var sentMs = request.get("first_sent_ms");
-        yield Values.of(
-            sentMs == null
-                ? client.cancel(id)
-                : client.cancelSince(id, Instant.ofEpochMilli(sentMs.getAsLong())));
-      }
+      case "cancel" -> Values.of(client.cancel(Values.id(request.getAsJsonObject("id"))));
       case "scan" -> {
         var entries =
             client.scan(
@@ -251,7 +233,7 @@ public final class Driver {
               throw new StackOverflowError();
             }
             if (it.event().text().equals("named")) {
-              batch.withId(RequestId.chosen("named", Duration.ofMinutes(10)));
+              batch.withId(RequestId.undated("named", Duration.ofMinutes(10)));
             }
             if (it.event().text().equals("wrapped")) {
               client.commit(new Batch().add(Key.of(table, "calls"), 1));

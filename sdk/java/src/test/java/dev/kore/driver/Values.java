@@ -19,6 +19,7 @@ import dev.kore.client.RequestId;
 import dev.kore.client.Row;
 import dev.kore.client.StreamRecord;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -69,9 +70,15 @@ public final class Values {
   }
 
   static RequestId id(JsonObject json) {
-    return has(json, "generated")
-        ? RequestId.parse(text(json, "generated"))
-        : RequestId.chosen(text(json, "chosen"), millis(json, "keep_ms"));
+    if (has(json, "generated")) {
+      return RequestId.parse(text(json, "generated"));
+    }
+    String name = text(json, "chosen");
+    if (!has(json, "first_sent_ms")) {
+      return RequestId.undated(name, millis(json, "keep_ms"));
+    }
+    var firstSent = Instant.ofEpochMilli(json.get("first_sent_ms").getAsLong());
+    return RequestId.chosen(name, firstSent, millis(json, "keep_ms"));
   }
 
   public static Batch batch(JsonObject json) {
