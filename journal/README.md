@@ -86,7 +86,7 @@ Read these five first:
 | [flushes](flushes.md) | How many logs, and how many syncs at once? | A node has one log. Up to four syncs overlap when the disk is slow. | Stands. |
 | [checkpoints](checkpoints.md) | How is state saved without a pause? | A checkpoint saves the dirty rows a slice at a time, and is appended to the last one. | Stands. |
 | [compression](compression.md) | How are stored events compressed? | A run of record batches becomes one packed record batch, at the flush. Readers get the original bytes. | Stands. |
-| [logged-sizes](logged-sizes.md) | What do a limit in bytes and a quota count, and who deletes? | The leader logs each size once, and only the log moves a start offset. | Stands. |
+| [logged-sizes](logged-sizes.md) | What do a limit in bytes and a quota count, and who deletes? | The leader logs each size once, any other event counts as zero, and only the log moves a start offset. | Stands. |
 | [bundles](bundles.md) | How does a large Kafka record batch go through the log? | As one compressed part, which only a reader unpacks. | Stands. |
 | [many-streams](many-streams.md) | How does a node with thousands of streams stay idle? | Periodic work visits changed streams at once, and the others in turn. | Stands. |
 | [event-format](event-format.md) | How are events stored? | As Kafka's record batches, the same bytes on disk and on the wire. | Stands. `tails` replaced its buffers. |

@@ -1,7 +1,7 @@
 # Logged sizes
 
 **Decision. Only a partition's log moves a start offset. Its leader measures each event once and logs the size, and limits and quotas go by those sizes
-on every replica, standby and restore.**
+on every replica, standby and restore. An event that was not measured as first stored counts as zero.**
 
 ## The problem
 
@@ -23,17 +23,28 @@ Only the last was built. The reasons are argued.
 
 - **Sizes are a short list.** Old ranges are merged while they have at most a sixteenth of the bytes after them. So any later limit is met to a sixteenth, and
   20,000 measurements left under 250 ranges.
-- **Every stream is measured,** a limited one after each flush and any other every 4 MiB. Otherwise a limit that is set later could not be told from an upgrade,
-  and events in the tier would [count as nothing](bugs/bug-5101-tiered-events-count-uncompressed-after-an-upgrade.md).
-- **Copies that were never measured are scaled down** until they fit the limit and the quota that held when they were first seen. That covers an earlier release's data and backups, and the
-  last events before a cut or a move. It keeps the proportions, so a lower limit still frees its share.
-- **A limit adds no estimate to an exact size.** The size of such a copy may be too great by any factor, so each kind must fill the limit alone. After an upgrade, the leader
-  [settles the estimates](bugs/bug-4000-copy-of-better-compressed-events.md) by what every replica takes, unless [none seems to have the originals](bugs/bug-5500-no-replica-has-the-originals.md).
-- **A range whose bundles were not all examined has [a bound from the densest](bugs/bug-3301-compacted-later-with-an-unsampled-producer.md),** in case its stream is compacted later.
-- **A compacted stream loses an event by size only if two measures agree:** the logged sizes, and the live keys by a count that began after the stream was found over that limit.
-  The count's result is not logged. An older one could be from before a mass deletion. A count [only reads](bugs/bug-1050-limit-freed-no-full-disk.md).
-- **A quota counts the lesser of the stored and the logged bytes.** The disk limit, and the rule for streams with no quota, still count the disk.
+- **Every stream is measured,** a limited one after each flush, and any other once it has grown by a sixteenth, from 64 KiB to 4 MiB. Otherwise a limit that is set later would count little.
+- **Only a segment that was written from the log is measured.** Two bits of its file's number say so. Events in a copy, in an earlier release's file, in a hole or only in the tier are logged with no bytes, and the status names their stream.
+- **Every size that cluster version 7 logged is read as zero.** Its layout stays, so old entries are accepted or refused as they were.
+- **A limit deletes nothing of a compacted stream,** and counts no event before the last compacted segment once compaction is turned off.
+- **A quota counts the lesser of the stored and the logged bytes.** Compacted segments and an earlier release's count what they take. The disk limit, and the rule for streams with no quota, count the disk.
 - **Copies are compressed whatever that saves,** so that they seldom need much more disk than the originals.
+
+## The estimates, and why they went
+
+Cluster version 7 estimated what it had not measured. It compressed samples of a copy, scaled sizes to fit the limit, asked the other replicas after an upgrade, and counted a compacted stream's live keys
+by how well their neighbours were compressed. Each estimate had a producer that beat it: bugs 3301, 3350, 4000, 5103, 5500, and then [5100](bugs/bug-5100-lower-limit-goes-by-an-estimate.md) and
+[5501](bugs/bug-5501-sample-misses-unpacked-bundles.md), which had no fix. A copy has the same bytes however well its original was compressed, so no estimate is safe. Zero is.
+
+These options were rejected by argument.
+
+| option | why not |
+|---|---|
+| Keep the sizes that version 7 marked as exact. | It gave settled estimates the same mark, and merged the two. Bug 5501 would stay. |
+| Count as zero all unmeasured events that a node finds at its start. It needs no mark on a file. | Every rolling restart would leave uncounted what the leaders had in memory, so a quota would leak at each one. |
+| Save in a file of its own how far a node has copied. | It needs a sync before each backfill. A file's number is in its name and its header, for free. |
+| Count an earlier release's files as zero for a quota too. | A full stream could take its whole quota again, and for good if it never expires. A quota deletes nothing, so too great a size loses nothing. |
+| Count compacted segments for a quota by their logged sizes. | A pass can come before the measurement, and its keys would then never count. |
 
 ## Holds
 
@@ -44,5 +55,7 @@ Holds are in a file and not in the log: the log would have to carry each renewal
 
 - A partition with no majority frees no disk. It needed only the control group before.
 - A disk holds up to 19% more than a limit in bytes, where it held 12.5%. That is the sixteenth, and a segment that the start offset divides.
-- A compacted stream that is over its limit gets a count and a pass for each half of the limit that is written.
+- After an upgrade, every stream with a limit in bytes can take twice that limit, and only a trim frees its old events early ([bug 5503](bugs/bug-5503-upgraded-stream-fills-the-disk.md)).
+- Kafka's `compact,delete` with `retention.bytes` bounds a topic, and in Kore it does not.
+- A leader's first measurement can begin inside a compressed run of its own, and then takes that run's share by events. That is off by less than one run, of about 64 KiB.
 - The log gets a small command for each flush of a limited stream partition, at most twice a second, and one for each rise of its start offset. The effect on throughput was not measured.

@@ -252,7 +252,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 
 171. Stored events are compressed where that saves 30%, unless `--compress-events false`. Every reader gets the bytes that it would get without that. A node reads either kind, and nodes may differ. *(limits, Compression; running, Flags; storage, Events)*
 172. A Kafka record batch of 8 KiB or more is logged, replicated and stored as its producer compressed it, or else is compressed by its leader. Consumers get all records uncompressed. *(kafka, Producing; storage, Events)*
-173. Sizes, quotas and `--retention-bytes` count what is stored. The tier and backups have events uncompressed. Lowering `--retention-bytes` frees the disk within seconds. *(limits, Compression; CHANGELOG, What you will notice)*
+173. `--retention-bytes` counts what events took when first stored, any other event as zero, and deletes nothing of a compacted stream. The status names a stream with uncounted events. The tier and backups have events uncompressed. Lowering `--retention-bytes` frees counted events within seconds. *(limits, Compression; CHANGELOG, What you will notice)*
 174. Damage to a packed run costs that replica only the run, is never served, and is repaired from peers. Neither a record batch forged inside an event nor an old frame in a reused checkpoint file is taken for data. *(storage, Events and Checkpoints)*
 
 ## Z. Tiered history

@@ -646,9 +646,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3352-copied-stream-taken-for-a-runaway](bug-3352-copied-stream-taken-for-a-runaway.md) | Replacing disks stopped streams that had not grown. | Copies count as no growth. | Fixed. |
 | [bug-3350-unpacked-copy-leads-after-an-upgrade](bug-3350-unpacked-copy-leads-after-an-upgrade.md) | After an upgrade, an unpacked copy can make every replica delete early. | Copies count as if compressed. | Fixed. |
 | [bug-4000-copy-of-better-compressed-events](bug-4000-copy-of-better-compressed-events.md) | After an upgrade, a copy of very well compressed events counts too much. | A limit adds no estimate to exact sizes, and the leader asks every replica. | Fixed. |
-| [bug-5100-lower-limit-goes-by-an-estimate](bug-5100-lower-limit-goes-by-an-estimate.md) | A limit that is lowered goes by an estimate of what copied events first took. | None is possible. | Open. |
+| [bug-5100-lower-limit-goes-by-an-estimate](bug-5100-lower-limit-goes-by-an-estimate.md) | A limit that is lowered goes by an estimate of what copied events first took. | An unmeasured event counts as zero. | Fixed. |
 | [bug-5500-no-replica-has-the-originals](bug-5500-no-replica-has-the-originals.md) | After an upgrade, the sizes of copies were settled as exact. | They stay estimates unless a replica seems to have the originals. | Fixed. |
-| [bug-5501-sample-misses-unpacked-bundles](bug-5501-sample-misses-unpacked-bundles.md) | A replica's sample misses its unpacked bundles. | Reading every extent, or settling nothing, costs too much. | Open. |
+| [bug-5501-sample-misses-unpacked-bundles](bug-5501-sample-misses-unpacked-bundles.md) | A replica's sample misses its unpacked bundles. | An earlier release's events count as zero. | Fixed. |
 | [bug-5502-reads-that-need-a-full-log](bug-5502-reads-that-need-a-full-log.md) | Batches of reads, exports and lists wait while a needed replica's log has no room. | None was tried. | Open. |
 | [bug-5101-tiered-events-count-uncompressed-after-an-upgrade](bug-5101-tiered-events-count-uncompressed-after-an-upgrade.md) | After an upgrade, events that were only in the tier counted uncompressed, and went early. | They count as nothing. | Fixed. |
 | [bug-5103-restart-forgets-a-copy](bug-5103-restart-forgets-a-copy.md) | A restart made a replica forget that its unmeasured events were a copy, and a limit deleted early. | They count as if compressed. | Fixed. |
@@ -704,4 +704,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5002-mark-pins-a-small-log](bug-5002-mark-pins-a-small-log.md) | The node's last mark kept a small log from being trimmed in a burst. | It is renewed early. | Fixed. |
 | [bug-5003-slow-deletes-free-too-little](bug-5003-slow-deletes-free-too-little.md) | Slow deletes freed only enough memory to end a shortage. | Rows are moved for a minute more. | Fixed. |
 | [bug-5352-whole-replica-rebuilt-during-a-backup](bug-5352-whole-replica-rebuilt-during-a-backup.md) | A backup is short if the only whole replica is rebuilt while it is copied. | A backup skips nothing past the earliest start at the cut. | Fixed. |
-| [bug-5503-upgraded-stream-fills-the-disk](bug-5503-upgraded-stream-fills-the-disk.md) | After an upgrade, a Kafka stream can fill the disks. | None. | Open. |
+| [bug-5503-upgraded-stream-fills-the-disk](bug-5503-upgraded-stream-fills-the-disk.md) | After an upgrade, a Kafka stream can fill the disks. | The status names the stream, and the upgrade steps say to trim or leave room. | A stated cost. |

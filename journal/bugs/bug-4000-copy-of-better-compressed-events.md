@@ -12,5 +12,5 @@
 - **What else was tried.** Compressing the copy harder was rejected without a trial, since a sample bounds nothing. The first rule alone would have doubled the disk of every limited stream after every upgrade.
 - **Cost.** While a size is an estimate, a stream can keep up to twice its limit. After an upgrade that lasts until every replica has answered. After a restore of an earlier release's backup, it lasts until those events go.
   What is kept only in doubt counts towards no quota. A range takes one more byte in the log, and nodes have one more request. [Bug 5100](bug-5100-lower-limit-goes-by-an-estimate.md) is left.
-- **Test.** `events_that_their_producer_compressed_best_stay_though_a_copy_leads_after_the_upgrade`, the three after it, and `new_events_push_out_unmeasured_ones_only_once_every_replica_has_said_what_those_take`.
+- **Test.** `events_that_their_producer_compressed_best_stay_though_a_copy_leads_after_the_upgrade`. The estimates and their other tests [have since gone](../logged-sizes.md#the-estimates-and-why-they-went).
 - **A lead that was no bug.** If an extent that the estimate samples is damaged, its segment becomes a hole and counts as nothing. `a_damaged_extent_of_a_copy_counts_as_nothing_and_deletes_nothing` holds that.

@@ -105,7 +105,7 @@ func (l *Load) probeRetainedAge() {
 	})
 }
 
-// probeLiveKeys replays a compacted stream whose live keys nearly fill its limit, and whose tombstones are purged.
+// probeLiveKeys replays a compacted stream whose live keys take several times its limit, and whose tombstones are purged.
 func (l *Load) probeLiveKeys() {
 	const keys, hotKeys, tombstoneAge = keptBytes / (noiseBytes + overheadBytes), 10, 2 * second
 	compaction := &pb.Compaction{TombstoneAgeMs: uint64(tombstoneAge.Milliseconds()), MaxLagMs: pick([]uint64{2000, dayMs})}
@@ -115,7 +115,7 @@ func (l *Load) probeLiveKeys() {
 			delete(into, event.key)
 		}
 	}
-	l.withSoleWriter(&pb.Retention{AgeMs: dayMs, Bytes: proto.Uint64(keptBytes), Compaction: compaction}, func(w *soleWriter) {
+	l.withSoleWriter(&pb.Retention{AgeMs: dayMs, Bytes: proto.Uint64(keptBytes / 8), Compaction: compaction}, func(w *soleWriter) {
 		for range 10 {
 			offset, key := len(w.events), int(upTo(hotKeys))
 			if offset < keys {

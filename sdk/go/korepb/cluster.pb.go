@@ -539,7 +539,8 @@ func (*AlterClusterRequest_RaiseClusterVersion) isAlterClusterRequest_Change() {
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AgeMs uint64                 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// The limit for each stream partition. If unset, there is no limit on size.
+	// The limit for each stream partition. If unset, there is no limit on size. It deletes nothing
+	// of a compacted stream.
 	Bytes *uint64 `protobuf:"varint,2,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
 	// If set, an event is also removed once a later one on its partition has the same key. Those
 	// that remain keep their offsets, so this is the only kind of stream whose offsets have gaps.
@@ -1752,9 +1753,11 @@ type NodeStatus struct {
 	// The tables and streams that each take a tenth or more of the data directory, largest first.
 	Largest []*CollectionSize `protobuf:"bytes,40,rep,name=largest,proto3" json:"largest,omitempty"`
 	// The IDs of the streams that have reached this node's share of their quotas.
-	FullStreams   []uint32 `protobuf:"varint,41,rep,packed,name=full_streams,json=fullStreams,proto3" json:"full_streams,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FullStreams []uint32 `protobuf:"varint,41,rep,packed,name=full_streams,json=fullStreams,proto3" json:"full_streams,omitempty"`
+	// The IDs of the streams that have events on this node which their limits in bytes do not count.
+	UncountedStreams []uint32 `protobuf:"varint,42,rep,packed,name=uncounted_streams,json=uncountedStreams,proto3" json:"uncounted_streams,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1916,6 +1919,13 @@ func (x *NodeStatus) GetLargest() []*CollectionSize {
 func (x *NodeStatus) GetFullStreams() []uint32 {
 	if x != nil {
 		return x.FullStreams
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUncountedStreams() []uint32 {
+	if x != nil {
+		return x.UncountedStreams
 	}
 	return nil
 }
@@ -3371,7 +3381,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\tretention\x18\x05 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12/\n" +
-	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\x8c\x06\n" +
+	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\xb9\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
@@ -3396,7 +3406,8 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x06clocks\x18\x14 \x01(\v2\x14.kore.v1.ClockStatusR\x06clocks\x12'\n" +
 	"\x04tier\x18\x1e \x01(\v2\x13.kore.v1.TierStatusR\x04tier\x121\n" +
 	"\alargest\x18( \x03(\v2\x17.kore.v1.CollectionSizeR\alargest\x12!\n" +
-	"\ffull_streams\x18) \x03(\rR\vfullStreams\"\x8b\x01\n" +
+	"\ffull_streams\x18) \x03(\rR\vfullStreams\x12+\n" +
+	"\x11uncounted_streams\x18* \x03(\rR\x10uncountedStreams\"\x8b\x01\n" +
 	"\tNodeSizes\x12+\n" +
 	"\x04held\x18\x01 \x03(\v2\x17.kore.v1.CollectionSizeR\x04held\x12)\n" +
 	"\x03led\x18\x02 \x03(\v2\x17.kore.v1.CollectionSizeR\x03led\x12&\n" +

@@ -53,7 +53,7 @@ pub use cut::{
 };
 pub use early_dates::EarlyDates;
 pub use event_ages::EventAges;
-pub use event_sizes::{EventSizes, FirstCompression, LoggedSizes, SizeBasis, SizeSum, SizedRange};
+pub use event_sizes::{EventSizes, SizedRange};
 pub use events_change::EventsChange;
 pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,

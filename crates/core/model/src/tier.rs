@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EventLogId, EventSizes, LoggedSizes, Offset, StreamId, Term, Timestamp};
+use crate::{EventLogId, EventSizes, Offset, StreamId, Term, Timestamp};
 
 /// One immutable object, which holds consecutive record batches of one stream partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ pub enum TierUpdate {
     /// This node's checkpoint lists objects for these offsets. No other local event may give way to
     /// the tier, because `kore cluster recover` may continue from that checkpoint alone.
     Saved(StreamId, Vec<Range<Offset>>),
-    Measured(StreamId, Box<LoggedSizes>),
+    Measured(StreamId, Box<EventSizes>),
     /// See [`TierChange::Evict`].
     Evicted(StreamId, Offset),
     /// These are now all the gaps that an operator has accepted, in order.

@@ -110,5 +110,5 @@ pub struct EncodedTypes<'a> {
     sub_batch: (SubBatchHeader, u32, BatchPart<'a>),
     stored_outcome: kore_model::FinalOutcome,
     tier_key: tier::TierKey,
-    logged_sizes: kore_model::LoggedSizes,
+    logged_sizes: kore_model::EventSizes,
 }

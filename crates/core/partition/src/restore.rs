@@ -54,7 +54,6 @@ impl Partition {
         self.epoch_starts.clear();
         self.reservations.0.clear();
         self.forget_tier();
-        self.mark_events_as_restored();
     }
 
     /// The table's rows that have not expired, in no order. The state must be [restored](Self::into_restored).

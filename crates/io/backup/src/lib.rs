@@ -22,7 +22,6 @@ pub mod protocol;
 mod regroup;
 mod repository;
 mod restore;
-mod restored_sizes;
 mod session;
 mod settle;
 mod standby;

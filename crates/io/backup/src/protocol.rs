@@ -11,13 +11,11 @@ use kore_model::{
     CutId, CutRequest, CutResponse, Offset, PartitionId, RaftGroupId, StreamId, TimeOrigin,
 };
 use kore_node::{CheckpointCursor, SnapshotChunk};
-use kore_storage::{EventStore, ReadMiss, SizeAnswer, SizeQuestion};
+use kore_storage::{EventStore, ReadMiss};
 use serde::{Deserialize, Serialize};
 
 /// The most that one read asks for. It may get one block or one record batch more.
 pub const OBJECT_BYTES_MAX: u64 = 4 << 20;
-/// The most questions that one [`NodeRequest::Sizes`] may have.
-pub const SIZE_QUESTIONS_MAX: usize = 64;
 /// After this long a node answers with what it has read from the tier, well before the backup gives up.
 const TIER_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -38,8 +36,6 @@ pub enum NodeRequest {
     Ticket,
     /// Extends the node's site lease from this ticket. A follower's is done once the node's map has its terms.
     GrantLease(LeaseTicket, Grantor),
-    /// Asks what an earlier release's events take on the node. Their partitions' leader uses it.
-    Sizes(Vec<SizeQuestion>),
 }
 
 /// A node's answer to a [`NodeRequest`].
@@ -71,8 +67,6 @@ pub enum NodeResponse {
     Stored(Vec<StoredOffsets>),
     Done,
     Ticket(LeaseTicket),
-    /// An answer for each question, in order.
-    Sizes(Vec<SizeAnswer>),
     /// The node cannot read the requested events before `end`, and an operator has accepted their loss.
     AcceptedGap {
         end: Offset,
@@ -133,8 +127,7 @@ impl NodeRequest {
             | Self::ReadFile(_)
             | Self::ReadEvents(_)
             | Self::HoldEvents(_)
-            | Self::Stored(_)
-            | Self::Sizes(_) => false,
+            | Self::Stored(_) => false,
         }
     }
 }
@@ -317,13 +310,6 @@ pub fn stored(store: &EventStore, partition: PartitionId) -> NodeResponse {
         StoredOffsets { stream, retained: (start, end), holes, accepted }
     };
     NodeResponse::Stored(store.unreadable(partition).into_iter().map(of).collect())
-}
-
-/// Answers a [`NodeRequest::Sizes`].
-pub fn sizes(store: &EventStore, questions: &[SizeQuestion]) -> NodeResponse {
-    let answer = || questions.iter().map(|it| store.answer_size_question(it).ok()).collect();
-    let answers = (questions.len() <= SIZE_QUESTIONS_MAX).then(answer).flatten();
-    answers.map_or(NodeResponse::Unavailable, NodeResponse::Sizes)
 }
 
 /// Encodes a request or a response.

@@ -237,10 +237,9 @@ impl<'a> Restore<'a> {
     ) -> Result<(), Error> {
         let group = state.id();
         let start = state.start_offset(log).unwrap_or_default().max(copy.start_at_cut);
-        let logged = state.logged_sizes(log).unwrap_or_default().sizes.split(start).1;
         let mut writer = self
             .tier
-            .and_then(|store| TierWriter::new(store, self.map, (stream, partition), start, logged));
+            .and_then(|store| TierWriter::new(store, self.map, (stream, partition), start));
         load_events(self.repository, self.manifest, group, copy, async |offsets, contents| {
             if let Some(writer) = &mut writer {
                 return writer.push(offsets.start, contents).await;
@@ -253,9 +252,7 @@ impl<'a> Restore<'a> {
             Ok(())
         })
         .await?;
-        let (objects, sizes) =
-            if let Some(writer) = writer { writer.finish().await? } else { Default::default() };
-        sizes.inspect(|it| _ = state.log_sizes(log, kore_model::Offset(0), it));
+        let objects = if let Some(writer) = writer { writer.finish().await? } else { Vec::new() };
         assert!(
             objects.iter().all(|it| state.add_object(log, *it)),
             "they follow the start offset"

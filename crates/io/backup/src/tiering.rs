@@ -5,14 +5,11 @@
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
-use kore_model::{
-    EventSizes, NodeId, Offset, PartitionId, Retention, StreamId, TierObject, Timestamp,
-};
+use kore_model::{NodeId, Offset, PartitionId, Retention, StreamId, TierObject, Timestamp};
 use kore_tier::{NewObject, ObjectBuilder, TierLog, TierRoot, TierSettings};
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::Error;
-use crate::restored_sizes::RestoredSizes;
 
 /// Cuts one stream partition's record batches into objects, and stores them.
 pub(crate) struct TierWriter<'a> {
@@ -26,7 +23,6 @@ pub(crate) struct TierWriter<'a> {
     /// The object that is being filled, and the commit time of its first event.
     open: Option<(ObjectBuilder, Timestamp)>,
     stored: Vec<TierObject>,
-    sizes: RestoredSizes,
 }
 
 /// Makes `store` the tier of the cluster that is being restored. Two restores with the same arguments
@@ -70,20 +66,11 @@ impl<'a> TierWriter<'a> {
         map: &ClusterMap,
         (stream, partition): (StreamId, PartitionId),
         start: Offset,
-        logged: EventSizes,
     ) -> Option<Self> {
         let info = map.catalog.streams.values().find(|it| it.id == stream)?;
         let (log, retention) = (TierRoot::of(map)?.log(stream, partition), info.retention);
-        let writer = Self {
-            store,
-            log,
-            retention,
-            start,
-            end: start,
-            open: None,
-            stored: Vec::new(),
-            sizes: RestoredSizes::after(logged),
-        };
+        let writer =
+            Self { store, log, retention, start, end: start, open: None, stored: Vec::new() };
         TierSettings::default().takes(&map.catalog, info).then_some(writer)
     }
 
@@ -106,14 +93,13 @@ impl<'a> TierWriter<'a> {
             }
             let new = || (ObjectBuilder::new(settings.chunk_bytes, 0), batch.time);
             self.open.get_or_insert_with(new).0.push(&batch, &bytes);
-            self.sizes.push(batch.end(), &bytes);
         }
         Ok(())
     }
 
-    /// Returns all the objects, which are now durable, and the sizes to log.
-    pub async fn finish(mut self) -> Result<(Vec<TierObject>, Option<EventSizes>), Error> {
-        self.store_open().await.map(|()| (self.stored, self.sizes.finish(self.retention.bytes)))
+    /// Returns all the objects, which are now durable.
+    pub async fn finish(mut self) -> Result<Vec<TierObject>, Error> {
+        self.store_open().await.map(|()| self.stored)
     }
 
     async fn store_open(&mut self) -> Result<(), Error> {

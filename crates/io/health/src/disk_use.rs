@@ -16,7 +16,12 @@ pub(crate) fn causes(map: &ClusterMap, status: &NodeStatus) -> Vec<ProblemCause>
         let stream = map.catalog.stream_name(id)?.to_string();
         Some(ProblemCause::StreamFull { stream, has_quota: map.catalog.quota(id).is_some() })
     });
-    full.chain(filling(map, status)).collect()
+    let uncounted = status.uncounted_streams.iter().filter_map(|&id| {
+        let stream = map.catalog.stream_name(id)?;
+        let is_compacted = map.catalog.streams.get(stream)?.retention.compaction.is_some();
+        Some(ProblemCause::UncountedEvents { stream: stream.to_string(), is_compacted })
+    });
+    full.chain(uncounted).chain(filling(map, status)).collect()
 }
 
 fn filling(map: &ClusterMap, status: &NodeStatus) -> Option<ProblemCause> {

@@ -102,6 +102,11 @@ pub enum ProblemCause {
         stream: String,
         has_quota: bool,
     },
+    /// The stream has events that its limit in bytes does not count, so it can take more than that limit.
+    UncountedEvents {
+        stream: String,
+        is_compacted: bool,
+    },
     /// These tables and streams take the most of the node's disk, largest first.
     DiskFilling {
         node: NodeId,
@@ -199,6 +204,7 @@ impl Problem {
                 | ProblemCause::ShortStopInDoubt { .. }
                 | ProblemCause::LostDrop { .. }
                 | ProblemCause::StreamFull { .. }
+                | ProblemCause::UncountedEvents { .. }
                 | ProblemCause::DiskFilling { .. }
                 | ProblemCause::TierAwaitsConfirmation
                 | ProblemCause::TierAwaitsNodes { .. }
@@ -352,6 +358,18 @@ impl Display for Problem {
                     "  Lower its --retention, or allow it more with --quota: see `kore stream alter`."
                 )
             }
+            ProblemCause::UncountedEvents { stream, is_compacted: false } => write!(
+                f,
+                "The stream `{stream}` has events that its --retention-bytes does not count, as after \
+                 an upgrade.\n  They stay until newer events fill that limit. Leave room for both, or \
+                 delete them: see `kore stream trim`."
+            ),
+            ProblemCause::UncountedEvents { stream, is_compacted: true } => write!(
+                f,
+                "The stream `{stream}` is over its --retention-bytes, which deletes nothing of a \
+                 compacted stream.\n  Bound it with --quota, and set --retention-bytes none: see \
+                 `kore stream alter`."
+            ),
             ProblemCause::DiskFilling { node, over_percent, largest } => write!(
                 f,
                 "Node {node}'s disk is over {over_percent}% full. The largest on it: {}.\n  \

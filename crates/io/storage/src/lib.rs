@@ -23,8 +23,7 @@ pub use disk::{BadSector, Disk, File, MayDiscard, MemoryDisk, RealDisk, create_p
 pub use error::{Error, Result};
 pub use events::{
     CompactionPass, EventLookup, EventStore, EventStoreConfig, Evictable, FetchedEvents, Hole,
-    LocalLimits, ObjectList, ReadMiss, RetentionPlan, SizeAnswer, SizeQuestion, StoreTime,
-    StreamLimits,
+    LocalLimits, ObjectList, ReadMiss, RetentionPlan, StoreTime, StreamLimits,
 };
 pub use owner::FileOwner;
 pub use wal::{Flush, Wal, WalConfig, WalHealth, WalPreallocator, WalReader, WalReplay};

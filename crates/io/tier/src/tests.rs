@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterId, TierId};
 use kore_model::{
-    CutId, Event, EventAges, Instant, LoggedSizes, Offset, PartitionId, Retention, StreamId, Term,
-    TierChange, TierCommand, TierObject, TierUpdate, Timestamp,
+    CutId, Event, EventAges, Instant, Offset, PartitionId, Retention, StreamId, Term, TierChange,
+    TierCommand, TierObject, TierUpdate, Timestamp,
 };
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk, ReadMiss, StoreTime};
 use object_store::ObjectStoreExt;
@@ -108,8 +108,7 @@ impl Replica {
             TierChange::Expire(offset) => self.events.delete_before(STREAM, PARTITION, offset),
             TierChange::Measure(from, sizes) => {
                 assert_eq!(from, Offset(0));
-                let logged = LoggedSizes { sizes, ..LoggedSizes::default() };
-                self.events.update_tier(PARTITION, &TierUpdate::Measured(STREAM, logged.into()))
+                self.events.update_tier(PARTITION, &TierUpdate::Measured(STREAM, sizes.into()))
             }
             TierChange::Regain { .. } => unreachable!("no gap is accepted"),
             TierChange::Evict(to) => {

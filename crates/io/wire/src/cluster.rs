@@ -90,6 +90,8 @@ pub struct NodeStatus {
     pub largest: Vec<(kore_model::Collection, u64)>,
     /// The streams that have reached the node's share of their quotas.
     pub full_streams: Vec<StreamId>,
+    /// The streams that have events on the node which their limits in bytes do not count.
+    pub uncounted_streams: Vec<StreamId>,
 }
 
 /// Use of memory or disk, in bytes.
@@ -460,6 +462,7 @@ impl From<NodeStatus> for pb::NodeStatus {
             is_stopping: status.is_stopping,
             silent_peers: node_numbers(&status.silent_peers),
             largest: crate::sizes::encode(status.largest),
+            uncounted_streams: status.uncounted_streams.iter().map(|it| it.0).collect(),
             full_streams: status.full_streams.iter().map(|it| it.0).collect(),
             synced_map_version: status.synced_map_version,
             tier: status.tier.map(Into::into),
@@ -487,6 +490,7 @@ impl From<pb::NodeStatus> for NodeStatus {
             is_stopping: status.is_stopping,
             silent_peers: nodes(status.silent_peers),
             largest: crate::sizes::decode(status.largest),
+            uncounted_streams: status.uncounted_streams.into_iter().map(StreamId).collect(),
             full_streams: status.full_streams.into_iter().map(StreamId).collect(),
             synced_map_version: status.synced_map_version,
             tier: status.tier.map(Into::into),

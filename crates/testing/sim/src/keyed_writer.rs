@@ -27,7 +27,9 @@ impl KeyedWriter {
     /// Creates the stream, on one or two partitions.
     pub fn new(mut rng: SimRng, world: &mut World) -> Judgement<Self> {
         let partitions = Some(world.cluster.map().settings.partitions.min(2));
-        let retention = Retention { compaction: Some(COMPACTION), ..Retention::FOR_EVER };
+        // The limit in bytes must delete no live key.
+        let retention =
+            Retention { compaction: Some(COMPACTION), bytes: Some(1), ..Retention::FOR_EVER };
         let create =
             MetadataChange::CreateStream { name: COMPACTED_STREAM.into(), partitions, retention };
         world.alter_cluster(create, CALL_TIMEOUT)?;

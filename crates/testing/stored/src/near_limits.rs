@@ -76,7 +76,8 @@ impl NearLimits {
         pack(&Self { backup_name, latest }, &nodes, archive)
     }
 
-    /// Checks that no stream has lost an event or is full, and that lower limits still take effect.
+    /// Checks that no stream has lost an event or is full, that the status names those whose limits do not count
+    /// their events, and that a trim or later events free those.
     pub fn check(&self, shell: &Shell) -> Result<()> {
         shell.run("stream create brief --partitions 1 --retention 1s")?;
         shell.run("stream append brief value")?;
@@ -86,7 +87,19 @@ impl NearLimits {
         for (stream, latest) in latest_events(shell)? {
             ensure!(latest == self.latest[&stream], "{stream} has only {} keys", latest.len());
         }
-        shell.run("stream append with-quota value")?;
+        shell.run("batch --append with-quota new value")?;
+        let named = || -> Result<Vec<Value>> {
+            let status = shell.try_run("cluster status")?.lines.pop().context("no status")?;
+            let problems = status["problems"].as_array().context("it has problems")?.iter();
+            let uncounted = problems.filter(|it| it["kind"] == "uncounted_events");
+            Ok(uncounted
+                .filter(|it| it["is_compacted"] == false)
+                .map(|it| it["stream"].clone())
+                .collect())
+        };
+        until("the status names both", || Ok(named()? == ["on-disk", "tiered"]))?;
+        shell.run(&format!("stream trim on-disk --partition 0 --before {EVENTS} --yes"))?;
+        until("the trim has ended one", || Ok(named()? == ["tiered"]))?;
         for stream in STREAMS {
             shell.run(&format!("stream alter {stream} --retention-bytes 100"))?;
             // The newest 64 KiB always stay.
@@ -96,12 +109,15 @@ impl NearLimits {
                 shell.run(&format!("batch --append {stream} new-{key} {noise}"))?;
             }
         }
-        for stream in STREAMS {
+        for stream in STREAMS.into_iter().filter(|&it| it != "compacted") {
             let oldest = || shell.run(&format!("stream fetch {stream} --limit 1"));
             until("a lower limit frees events", || {
-                Ok(oldest().is_ok_and(|it| it[0]["offset"] != 0))
+                Ok(oldest().is_ok_and(|it| it[0]["offset"].as_u64() >= Some(EVENTS)))
             })?;
         }
+        until("the status names none", || Ok(named()?.is_empty()))?;
+        let (now, before) = (&latest_events(shell)?["compacted"], &self.latest["compacted"]);
+        ensure!(before.iter().all(|(key, it)| now.get(key) == Some(it)), "a live key is gone");
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_backup::protocol::{LeaseTicket, NodeRequest, NodeResponse, sizes, stored};
+use kore_backup::protocol::{LeaseTicket, NodeRequest, NodeResponse, stored};
 use kore_control::{ClusterMap, Grantor, MetadataChange, MetadataProposal, StandbyChange};
 use kore_model::{CutRequest, CutResponse, RaftGroupId, Response};
 use kore_node::{Input, Job, WorkerId};
@@ -111,9 +111,6 @@ impl Api {
             }
             NodeRequest::Stored(partition) => {
                 self.read_files(move |node| stored(&node.events, partition)).await
-            }
-            NodeRequest::Sizes(questions) => {
-                self.read_files(move |node| sizes(&node.events, &questions)).await
             }
             NodeRequest::ReadEvents(read) => {
                 let began = clock::instant();

@@ -35,6 +35,13 @@ impl Api {
         add_tables(self.node.events.stream_sizes(), &replicas(statuses))
     }
 
+    /// See [`kore_wire::NodeStatus::uncounted_streams`].
+    pub(super) fn uncounted_streams(&self) -> Vec<StreamId> {
+        let (map, events) = (self.node.view.map(), &self.node.events);
+        let all = map.catalog.streams.values();
+        all.filter(|it| events.has_uncounted_events(it.id, it.retention)).map(|it| it.id).collect()
+    }
+
     /// See [`kore_wire::NodeStatus::largest`].
     pub(super) fn largest(&self, statuses: &[WorkerStatus]) -> Vec<(Collection, u64)> {
         let disk = self.gauges.read().disk;

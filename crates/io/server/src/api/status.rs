@@ -56,6 +56,7 @@ impl Api {
             synced_map_version,
             tier: self.fanout.tier.as_ref().map(|tier| tier.status()),
             largest,
+            uncounted_streams: self.uncounted_streams(),
             full_streams: self.gauges.full_streams.lock().iter().copied().collect(),
         }
     }

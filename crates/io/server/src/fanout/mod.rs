@@ -22,7 +22,6 @@ pub mod cold_reader;
 pub mod cursor;
 pub mod fetch;
 pub mod follower_reads;
-pub mod found_sizes;
 pub mod framed_tail;
 pub mod notifier;
 pub mod read_index;

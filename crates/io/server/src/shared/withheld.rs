@@ -19,7 +19,6 @@ pub type WithheldOffsets = OnceLock<RwLock<BTreeMap<StreamId, Offset>>>;
 
 impl Node {
     pub fn withhold(&self, log: EventLogId, from: Option<Offset>) {
-        self.events.set_publishing(log, from.is_some());
         let mut all = self.withheld[log.partition.0 as usize].get_or_init(RwLock::default).write();
         match from {
             Some(from) => _ = all.entry(log.stream).or_insert(from),
@@ -30,9 +29,7 @@ impl Node {
     /// For a replica that is discarded.
     pub fn withhold_nothing(&self, partition: PartitionId) {
         if let Some(all) = self.withheld[partition.0 as usize].get() {
-            for stream in std::mem::take(&mut *all.write()).into_keys() {
-                self.events.set_publishing(EventLogId { stream, partition }, false);
-            }
+            all.write().clear();
         }
     }
 

@@ -310,7 +310,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     }
     // Backfill gets half of the rate, because old events are the less urgent part of catching up.
     runtimes.clients.spawn(fanout.clone().backfill(options.catch_up_bytes_per_second / 2));
-    runtimes.clients.spawn(fanout.clone().settle_found_sizes());
     runtimes.peers.spawn(peers.clone().close_idle_channels());
     runtimes.peers.spawn(peers.clone().keep_channels_busy());
     runtimes.peers.spawn(peers.clone().watch_for_resumes());

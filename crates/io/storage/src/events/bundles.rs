@@ -66,7 +66,6 @@ impl EventStore {
             log.append(first, time, count, |it| it.push(first, time, &events))?;
         } else {
             let packed = pack_bundle(first, time, bundle);
-            log.bundle_sizes.lock().note(Offset(first.0 + count), count, packed.len());
             log.append(first, time, count, |it| it.push_packed(first, count, &packed))?;
         }
         self.stay_within_limit()

@@ -24,32 +24,25 @@ use kore_model::{Compaction, Offset, Retention, StreamId, Timestamp};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::live_keys::LiveKeyCount;
+use super::maintenance::SEGMENT_BYTES_MIN;
 use super::partition_log::PartitionLog;
 use super::purge::PurgeState;
 use super::record_set::RecordSet;
 use super::segment::{DraftSegment, EventSegment};
 use super::segment_list::SegmentList;
-use super::surviving_sizes::SurvivingSizes;
 use crate::{Error, Result};
 
 /// The most that one step reads.
-pub const STEP_BYTES: usize = 1 << 20;
+const STEP_BYTES: usize = 1 << 20;
 /// The most keys that one pass notes, which take about 25 MiB. The next pass takes the rest.
 const KEYS_MAX: usize = 800_000;
-/// Unless they are overdue, dirty events are left until they would fill this fraction of a segment.
+/// Unless they are overdue, dirty events are left until they would fill this fraction of a segment, or
+/// half of the limit in bytes.
 const DIRTY_BYTES_DIVISOR: u64 = 16;
 
 /// One pass over one compacted partition log. Call [`Self::step`] until it returns `None`.
 #[derive(Debug)]
-pub enum CompactionPass {
-    Counting(Box<LiveKeyCount>),
-    Cleaning(Box<CleaningPass>),
-}
-
-/// A pass that removes replaced events.
-#[derive(Debug)]
-pub struct CleaningPass {
+pub struct CompactionPass {
     log: Arc<PartitionLog>,
     retention: Retention,
     compaction: Compaction,
@@ -66,8 +59,16 @@ pub struct CleaningPass {
     clean_to: Offset,
     /// For the hash of each key, the offset of its latest event.
     latest: HashMap<[u64; 2], Offset>,
-    surviving: SurvivingSizes,
     stage: Stage,
+}
+
+/// A pass that was asked for, because the stream has reached its quota.
+#[derive(Debug, Default)]
+pub struct RequestedPass {
+    /// A pass is due until one has got this far.
+    pub wanted: Offset,
+    /// How far the last finished pass got.
+    passed_to: Offset,
 }
 
 #[derive(Debug)]
@@ -98,7 +99,7 @@ impl PartitionLog {
         retention: Retention,
         cutoff: Timestamp,
         now: Timestamp,
-    ) -> Result<Option<CleaningPass>> {
+    ) -> Result<Option<CompactionPass>> {
         let start = self.start_offset();
         let after_gaps = self.accepted_gaps().into_iter().map(|it| it.end).filter(|&it| it > start);
         let plan = |from| self.plan_pass_from(from, retention, cutoff, now).transpose();
@@ -111,20 +112,22 @@ impl PartitionLog {
         retention: Retention,
         cutoff: Timestamp,
         now: Timestamp,
-    ) -> Result<Option<CleaningPass>> {
+    ) -> Result<Option<CompactionPass>> {
         let Some(compaction) = retention.compaction else { return Ok(None) };
         // An event may wait once for its segment to be closed, and once more for a pass.
         let is_overdue = |time: Timestamp| time + compaction.max_lag / 2 < now;
         let worth_a_pass = {
             let segment_list = self.segment_list.lock();
             let compacted = segment_list.intact().filter(|it| it.summary.compacted.is_some());
-            let least = self.directory.config.segment_bytes / DIRTY_BYTES_DIVISOR;
+            let half_of_limit = retention.bytes.unwrap_or(u64::MAX).max(SEGMENT_BYTES_MIN) / 2;
+            let least =
+                half_of_limit.min(self.directory.config.segment_bytes / DIRTY_BYTES_DIVISOR);
             compacted.map(|it| it.summary.bytes).sum::<u64>().max(least)
         };
         let PurgeState { allowed_to: purge_to, wanted, .. } = *self.purge.lock();
         let purge_to = if gap_end.is_some() { Offset(0) } else { purge_to };
         let wanted = if wanted <= self.end() { wanted } else { Offset(0) };
-        let asked = self.live_keys.lock().wanted_pass();
+        let asked = self.requested_pass.lock().pending();
         self.roll(is_overdue, worth_a_pass, wanted.max(asked.unwrap_or_default()))?;
 
         let start = gap_end.unwrap_or(self.start_offset());
@@ -157,7 +160,7 @@ impl PartitionLog {
             || segments.iter().any(can_purge);
         // With a hole before its last purge, the log cannot be made clean that far.
         let reaches_purge = was_clean_to >= self.segment_list.lock().purged_to();
-        Ok((is_due && reaches_purge).then(|| CleaningPass {
+        Ok((is_due && reaches_purge).then(|| CompactionPass {
             log: self.clone(),
             retention,
             compaction,
@@ -167,7 +170,6 @@ impl PartitionLog {
             was_clean_to,
             clean_to: was_clean_to,
             latest: HashMap::new(),
-            surviving: self.sizes_before_pass(),
             stage: Stage::NotingKeys,
         }))
     }
@@ -197,26 +199,21 @@ impl PartitionLog {
     }
 }
 
+impl RequestedPass {
+    /// The offset that a pass has yet to reach, if any.
+    pub fn pending(&self) -> Option<Offset> {
+        (self.passed_to < self.wanted).then_some(self.wanted)
+    }
+}
+
 impl CompactionPass {
     pub fn stream(&self) -> StreamId {
-        match self {
-            Self::Counting(count) => count.log.id.stream,
-            Self::Cleaning(pass) => pass.log.id.stream,
-        }
+        self.log.id.stream
     }
 
     /// Does a bounded amount of work, and returns how many bytes it read, or `None` once the pass is
     /// over. `now` must have certainly passed. After an error, drop the pass.
     pub fn step(&mut self, now: Timestamp) -> Result<Option<usize>> {
-        match self {
-            Self::Counting(count) => count.step(),
-            Self::Cleaning(pass) => pass.step(now),
-        }
-    }
-}
-
-impl CleaningPass {
-    fn step(&mut self, now: Timestamp) -> Result<Option<usize>> {
         match std::mem::replace(&mut self.stage, Stage::Rewriting(None)) {
             Stage::NotingKeys => self.note_keys(),
             Stage::Rewriting(rewrite) => {
@@ -230,9 +227,7 @@ impl CleaningPass {
                 for set in sets {
                     bytes += set.bytes.len();
                     for (batch, records) in decode(&set) {
-                        let before = rewritten.len();
                         self.rewrite_batch(&mut rewrite, batch, records?, now, &mut rewritten);
-                        self.surviving.note(batch.end(), batch.len, rewritten.len() - before);
                     }
                 }
                 let is_whole = rewrite.gap.end == self.segments[rewrite.inputs - 1].summary.end;
@@ -282,7 +277,8 @@ impl CleaningPass {
     fn begin_rewrite(&mut self) -> Result<Option<Rewrite>> {
         let Some(first) = self.segments.front().filter(|it| it.file_id.first < self.clean_to)
         else {
-            self.log.note_finished_pass(self.clean_to);
+            self.log.requested_pass.lock().passed_to = self.clean_to;
+            self.log.directory.streams.note_change(self.stream());
             return Ok(None);
         };
         let (limits, mut bytes) = (self.log.segment_limits(self.retention), 0);
@@ -295,7 +291,8 @@ impl CleaningPass {
         let (inputs, start) =
             (self.segments.iter().take_while(fits).count().max(1), first.file_id.first);
         let directory = &self.log.directory;
-        let draft = DraftSegment::create(directory, directory.new_file_id(self.log.id, start))?;
+        let draft =
+            DraftSegment::create(directory, directory.new_file_id(self.log.id, start, true))?;
         let (gap, last_commit_time) = (start..start, Timestamp(0));
         Ok(Some(Rewrite { draft, inputs, gap, is_gap_purged: false, last_commit_time }))
     }
@@ -349,14 +346,11 @@ impl CleaningPass {
     }
 
     /// Puts the new segment in the place of its inputs. Returns false if the log has changed.
-    fn replace(&mut self, Rewrite { draft, inputs, gap, .. }: Rewrite) -> Result<bool> {
+    fn replace(&mut self, Rewrite { draft, inputs, .. }: Rewrite) -> Result<bool> {
         // Later segments count too, because their events are why earlier ones are removed.
         let is_as_planned =
             |list: &SegmentList| self.segments.iter().all(|segment| list.is_intact(segment));
         let is_replaced = self.log.replace_segments(draft, is_as_planned)?;
-        if is_replaced {
-            self.log.live_keys.lock().surviving = self.surviving.before(gap.end);
-        }
         self.segments.drain(..inputs);
         Ok(is_replaced)
     }
@@ -381,7 +375,7 @@ impl Rewrite {
 }
 
 /// Each record batch of the set, with its records.
-pub fn decode(set: &RecordSet) -> impl Iterator<Item = (RecordBatch, Result<Vec<Record>>)> {
+fn decode(set: &RecordSet) -> impl Iterator<Item = (RecordBatch, Result<Vec<Record>>)> {
     set.batches().map(|it| {
         let bytes: Bytes = set.bytes.slice_ref(it.bytes);
         let records = kore_records::decode(bytes).collect::<std::result::Result<_, _>>();
@@ -391,7 +385,7 @@ pub fn decode(set: &RecordSet) -> impl Iterator<Item = (RecordBatch, Result<Vec<
     })
 }
 
-pub fn is_tombstone(record: &Record) -> bool {
+fn is_tombstone(record: &Record) -> bool {
     record.event.key.is_some() && record.event.value.is_none()
 }
 

@@ -50,8 +50,8 @@ impl EventDirectory {
         disk.create_directory(DIRECTORY)?;
         let names: Vec<_> =
             disk.list(DIRECTORY)?.iter().filter_map(|it| EventFileName::parse(it)).collect();
-        let next_serial =
-            names.iter().map(|name| name.file_id().serial + 1).max().unwrap_or(0).into();
+        let last_serial = names.iter().map(|name| name.file_id().serial).max();
+        let next_serial = last_serial.map_or(0, |it| (it | 1).wrapping_add(1)).into();
 
         // A killed process may have left directory entries unsynced, so the first sync is never
         // skipped.
@@ -85,8 +85,8 @@ impl EventDirectory {
     }
 
     /// Allocates the ID of a new file, with the next serial number.
-    pub fn new_file_id(&self, log_id: PartitionLogId, first: Offset) -> FileId {
-        FileId { log_id, serial: self.next_serial.fetch_add(1, SeqCst), first }
+    pub fn new_file_id(&self, log_id: PartitionLogId, first: Offset, is_copy: bool) -> FileId {
+        FileId::new(log_id, self.next_serial.fetch_add(2, SeqCst), first, is_copy)
     }
 
     /// Call this after a creation, rename or deletion that the next [`Self::sync`] must make

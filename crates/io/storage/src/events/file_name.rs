@@ -11,6 +11,8 @@ use serde::Serialize;
 use super::consistency::CompactedSegment;
 
 pub const DIRECTORY: &str = "events";
+/// The highest bit of a serial number below its [cluster's tag](crate::file_number). No earlier release set it.
+const HAS_ORIGIN: u64 = 1 << 35;
 
 /// Identifies a partition log: the events of one stream on one Raft partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -26,6 +28,17 @@ pub struct FileId {
     /// A number that is unique to the file, and higher for a later one.
     pub serial: u64,
     pub first: Offset,
+}
+
+/// Where a segment's record batches came from. Its [`FileId::serial`] says so, which outlasts a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SegmentOrigin {
+    /// The partition's log. So they are stored for the first time.
+    Log,
+    /// A peer, a backup or other segments. They were unpacked on the way, and may take more than at first.
+    Copy,
+    /// A release before 0.3.0 wrote the segment, and did not say.
+    EarlierRelease,
 }
 
 /// The end offset, times and size of a segment's contents.
@@ -53,6 +66,21 @@ pub enum EventFileName {
     StartOffset(FileId),
     /// A compacted segment that is being written. Startup deletes it.
     Draft(FileId),
+}
+
+impl FileId {
+    /// `count` must be even, because the lowest bit of the serial number says whether the file is a copy.
+    pub fn new(log_id: PartitionLogId, count: u64, first: Offset, is_copy: bool) -> Self {
+        Self { log_id, serial: count | HAS_ORIGIN | u64::from(is_copy), first }
+    }
+
+    pub fn origin(&self) -> SegmentOrigin {
+        match (self.serial & HAS_ORIGIN != 0, self.serial % 2 == 1) {
+            (false, _) => SegmentOrigin::EarlierRelease,
+            (true, false) => SegmentOrigin::Log,
+            (true, true) => SegmentOrigin::Copy,
+        }
+    }
 }
 
 impl EventFileName {

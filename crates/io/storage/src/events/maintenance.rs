@@ -29,7 +29,7 @@ const WRITE_BYTES: usize = 1 << 20;
 /// time.
 pub const SEGMENTS_PER_RETENTION: u32 = 8;
 /// A smaller segment is not worth a file.
-const SEGMENT_BYTES_MIN: u64 = 64 << 10;
+pub const SEGMENT_BYTES_MIN: u64 = 64 << 10;
 /// A segment spans at least this long, unless the retention age is shorter. Each file costs two
 /// syncs, and a node has hundreds of partition logs.
 const SPAN_MIN: Duration = Duration::from_secs(15);
@@ -84,7 +84,6 @@ impl PartitionLog {
         }
         self.unsynced_backfill.fetch_add(next.0 - hole.start.0, SeqCst);
         let batches: Vec<_> = sets.iter().flat_map(RecordSet::batches).collect();
-        self.copies.lock().note_backfill(next);
         let limits =
             write_lock.map(|it| SegmentLimits { is_copy: true, ..self.segment_limits(it) });
         self.write(&batches, limits)?;
@@ -199,8 +198,7 @@ impl PartitionLog {
         let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
         self.tail.lock().end = end;
         self.purge.lock().truncate();
-        self.copies.lock().truncate(end);
-        *self.live_keys.lock() = Default::default();
+        *self.requested_pass.lock() = Default::default();
         *self.emptied.lock() = None;
         let truncated = self.segment_list.lock().drop_after(end);
         for (segment, is_intact) in truncated {
@@ -255,7 +253,7 @@ impl PartitionLog {
             let before = before.filter(|before| may_extend && before.accepts(batch, &limits));
             let is_new = before.is_none();
             let new = || {
-                let file_id = self.directory.new_file_id(self.id, batch.first);
+                let file_id = self.directory.new_file_id(self.id, batch.first, limits.is_copy);
                 EventSegment::new(file_id, batch.time, *self.directory.salt.lock())
             };
             let mut segment = before.map_or_else(new, Arc::unwrap_or_clone);
@@ -304,7 +302,7 @@ impl PartitionLog {
         }
         let (disk, name) = (
             &self.directory.disk,
-            EventFileName::StartOffset(self.directory.new_file_id(self.id, start_offset)),
+            EventFileName::StartOffset(self.directory.new_file_id(self.id, start_offset, false)),
         );
         match file.map(|old| disk.rename(&old.path(), &name.path())) {
             None | Some(Err(Error::Missing { .. })) => drop(disk.create(&name.path())?),

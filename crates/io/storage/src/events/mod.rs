@@ -16,17 +16,14 @@
 //! See `journal/event-format.md` and `journal/history.md`.
 
 mod accepted_gaps;
-mod bundle_sizes;
 mod bundles;
 mod change;
 mod compaction;
 mod consistency;
 mod directory;
 pub(crate) mod file_name;
-mod found_sizes;
 mod hold;
 mod index;
-mod live_keys;
 mod logs;
 mod maintenance;
 mod measuring;
@@ -42,7 +39,6 @@ mod salvage;
 mod segment;
 mod segment_list;
 mod streams;
-mod surviving_sizes;
 mod tail;
 mod tiered;
 
@@ -58,7 +54,6 @@ use parking_lot::Mutex;
 pub use self::compaction::CompactionPass;
 use self::directory::EventDirectory;
 use self::file_name::PartitionLogId;
-pub use self::found_sizes::{SizeAnswer, SizeQuestion};
 use self::hold::HoldLeases;
 use self::logs::{LogTable, log_id};
 pub use self::measuring::StreamLimits;
@@ -157,7 +152,6 @@ pub struct EventStore {
     flush_lock: Mutex<Vec<Weak<PartitionLog>>>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
     ages: Mutex<BTreeMap<PartitionId, EventAges>>,
-    size_questions: Mutex<BTreeMap<PartitionLogId, SizeQuestion>>,
     holds: HoldLeases,
     early_dates: Mutex<BTreeMap<PartitionId, kore_model::EarlyDates>>,
     usage: Arc<TailMemory>,
@@ -185,7 +179,6 @@ impl EventStore {
             epochs: Mutex::default(),
             early_dates: Mutex::default(),
             ages: Mutex::default(),
-            size_questions: Mutex::default(),
             holds: HoldLeases::default(),
             usage,
         };
@@ -552,11 +545,17 @@ impl EventStore {
         logs.filter_map(move |log| {
             let retention = retention(log.id.stream)?;
             let cutoff = self.cutoff(log.id.partition, retention.compaction?.min_lag, now);
-            let count = log.plan_count().map(|it| Ok(CompactionPass::Counting(it.into())));
-            let pass = log.plan_compaction(retention, cutoff, now.date).transpose();
-            Some(count.into_iter().chain(pass.map(|it| Ok(CompactionPass::Cleaning(it?.into())))))
+            log.plan_compaction(retention, cutoff, now.date).transpose()
         })
-        .flatten()
+    }
+
+    /// Makes a pass due for all that the stream now has, if it is compacted.
+    pub fn compact_soon(&self, stream: StreamId) {
+        for log in self.logs.of_stream(stream) {
+            let end = log.end();
+            log.requested_pass.lock().wanted = end;
+        }
+        self.directory.streams.note_change(stream);
     }
 
     /// Removes a stream partition. Its files are deleted by the next flush or [`Self::maintain`].

@@ -7,9 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kore_model::{
-    FirstCompression, LoggedSizes, Offset, SizeBasis, SizedRange, TierObject, Timestamp,
-};
+use kore_model::{EventSizes, Offset, TierObject, Timestamp};
 use rangemap::RangeSet;
 
 /// The objects of one stream partition. They never overlap, but there may be offsets between them.
@@ -38,7 +36,7 @@ pub struct ObjectList {
     pub(super) accepted_gaps: Vec<Range<Offset>>,
     /// The end of the last segment that this process has evicted.
     pub(super) evicted_here_to: Offset,
-    pub(super) sizes: Option<LoggedSizes>,
+    pub(super) sizes: EventSizes,
 }
 
 impl ObjectList {
@@ -51,8 +49,8 @@ impl ObjectList {
         self.objects.front().map_or(self.start, |it| it.first.min(self.start))
     }
 
-    pub fn sizes(&self) -> Option<&LoggedSizes> {
-        self.sizes.as_ref()
+    pub fn sizes(&self) -> &EventSizes {
+        &self.sizes
     }
 
     pub fn count(&self) -> usize {
@@ -137,14 +135,6 @@ impl ObjectList {
     pub(super) fn end_before(&self, cutoff: Timestamp) -> Offset {
         let old = self.objects.iter().take_while(|it| it.last_commit_time < cutoff);
         old.last().map_or(Offset(0), |it| it.end)
-    }
-
-    /// A range of no bytes up to the last of these offsets that is in an object. That is not compressed,
-    /// so it does not show what its events first took.
-    pub(super) fn empty_range(&self, offsets: Range<Offset>) -> Option<SizedRange> {
-        let last = self.overlapping(offsets.clone()).filter(|_| !offsets.is_empty()).last()?;
-        let (compression, basis) = (FirstCompression::Uncompressed, SizeBasis::SAMPLED);
-        Some(SizedRange { end: last.end.min(offsets.end), bytes: 0, compression, basis })
     }
 
     pub(super) fn add(&mut self, object: TierObject) {

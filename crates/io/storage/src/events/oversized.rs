@@ -83,7 +83,8 @@ impl PartitionLog {
     /// It gives up if the segment is deleted, truncated, compacted or quarantined meanwhile.
     fn copy_from(&self, segment: &EventSegment, first: Offset, retention: Retention) -> Result<()> {
         let directory = &self.directory;
-        let mut draft = DraftSegment::create(directory, directory.new_file_id(self.id, first))?;
+        let mut draft =
+            DraftSegment::create(directory, directory.new_file_id(self.id, first, true))?;
         let mut next = first;
         while next < segment.summary.end {
             let read = |it: &EventSegment| it.read(&*directory.disk, next, COPY_BYTES);

@@ -13,7 +13,7 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use kore_model::{Bundle, Compression, FirstCompression, Offset, Timestamp};
+use kore_model::{Bundle, Compression, Offset, Timestamp};
 use kore_records::RecordBatch;
 
 use super::record_set::{RECORD_BATCH_BYTES_MAX, RecordBatchRef};
@@ -30,8 +30,6 @@ const RUN_BYTES_MAX: usize = 2 * RECORD_BATCH_BYTES_MAX;
 const SKIP_FACTOR: usize = 32;
 /// A copy of a run is packed if that leaves at most this much of it.
 const COPY_PERCENT_MAX: usize = 97;
-/// Release 0.2.0 made a bundle of no smaller record batch.
-const EARLIER_BUNDLE_BYTES_MIN: usize = 8 << 10;
 
 thread_local! {
     static IS_HURRIED: Cell<bool> = const { Cell::new(false) };
@@ -149,33 +147,6 @@ pub fn pack_bundle(first: Offset, time: Timestamp, bundle: &Bundle) -> Bytes {
     RecordBatch { first, span, count, time, max_timestamp, len, compacted, is_packed }
         .write_header(&mut out);
     out.into()
-}
-
-/// Compares a stored record batch with what a node's own compression makes of its events.
-pub fn compression_of(stored: &Bytes, batch: &RecordBatch) -> FirstCompression {
-    if !batch.is_packed {
-        return FirstCompression::Uncompressed;
-    }
-    let (mut plain, mut ours) = (Vec::new(), 0);
-    if stored[RecordBatch::HEADER_BYTES..].starts_with(&[BUNDLE])
-        && unpack_into(stored, batch, &mut plain).is_some()
-    {
-        ours = kore_compression::shrink_to(&plain, 100).map_or(plain.len(), |it| it.len());
-    }
-    FirstCompression::Percent((100 * stored.len() / ours.max(stored.len())) as u8)
-}
-
-/// Whether a stored record batch is no bundle, but has events that an earlier release may have kept as one.
-/// Only Kafka's producers make bundles, and only their events have a time of creation.
-pub fn may_be_unpacked_bundle(stored: Bytes, batch: &RecordBatch) -> bool {
-    if batch.is_packed && stored[RecordBatch::HEADER_BYTES..].starts_with(&[BUNDLE]) {
-        return false;
-    }
-    let (plain, batches) = unpack(stored, vec![(0, *batch)], Offset(0), usize::MAX);
-    batches.iter().filter(|(_, it)| it.len >= EARLIER_BUNDLE_BYTES_MIN).any(|(at, it)| {
-        let mut records = kore_records::decode(plain.slice(*at..at + it.len)).map_while(Result::ok);
-        records.any(|it| it.event.created.is_some())
-    })
 }
 
 /// Appends to `out` the record batches that `stored` stands for. They must be valid, and cover exactly

@@ -13,14 +13,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use kore_model::{Offset, Retention, Timestamp};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::bundle_sizes::BundleSizes;
+use super::compaction::RequestedPass;
 use super::consistency::has_stale;
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, PartitionLogId};
 use super::hold::BackupHold;
-use super::live_keys::LiveKeys;
 use super::logs::ChangeFlag;
-use super::measuring::CopiedEvents;
 use super::purge::PurgeState;
 use super::record_set::part_of_oversized;
 use super::segment::EventSegment;
@@ -56,12 +54,8 @@ pub struct PartitionLog {
     pub unsynced_backfill: AtomicU64,
     /// Whether the first segment was last found to be worth [shortening](super::oversized).
     pub awaits_shortening: AtomicBool,
-    /// No other lock is taken while one of these six is held.
-    pub bundle_sizes: Mutex<BundleSizes>,
-    pub copies: Mutex<CopiedEvents>,
-    pub live_keys: Mutex<LiveKeys>,
-    /// Whether the log may end within a transaction. It is locked before any other.
-    pub is_publishing: Mutex<bool>,
+    /// No other lock is taken while one of these four is held.
+    pub requested_pass: Mutex<RequestedPass>,
     /// Its end when it was found to have no event left, and a date that is after those of all its events.
     pub emptied: Mutex<Option<(Offset, Timestamp)>>,
     pub backup_holds: Mutex<Vec<BackupHold>>,
@@ -109,14 +103,11 @@ impl PartitionLog {
             truncated_at: directory.truncations.load(SeqCst).into(),
             unsaved_skips: 0.into(),
             tail: MemoryTail::new(segment_list.end().max(start_offset), usage.clone(), size).into(),
-            copies: CopiedEvents::found(segment_list.end()).into(),
             segment_list: segment_list.into(),
             start_offset: start_offset.0.into(),
             unsynced_backfill: 0.into(),
             awaits_shortening: false.into(),
-            bundle_sizes: Mutex::default(),
-            live_keys: Mutex::default(),
-            is_publishing: Mutex::default(),
+            requested_pass: Mutex::default(),
             emptied: Mutex::default(),
             backup_holds: Mutex::default(),
             purge: Mutex::default(),

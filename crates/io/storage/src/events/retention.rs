@@ -6,16 +6,16 @@
 //! expired at a moment when those settings held.
 //!
 //! - Only its partition's [`EventAges`] say how old an event is. One that they do not cover is kept.
-//! - Only the [logged sizes](super::measuring) count towards a limit in bytes, and of a compacted
-//!   stream only the [live keys](super::live_keys).
+//! - Only the [logged sizes](super::measuring) count towards a limit in bytes. That deletes nothing
+//!   of a compacted stream, because no logged size says what its live keys take.
 //! - A leader proposes its own log start offset only once all before it are known to be old enough. An
 //!   earlier release may have moved that past events that other replicas rightly keep.
 
 use std::time::Duration;
 
 use kore_model::{
-    EventAges, EventLogId, EventSizes, Instant, LoggedSizes, Offset, PartitionId, Retention,
-    StreamId, Term, TierChange, TierCommand, TierUpdate, Timestamp,
+    EventAges, EventLogId, EventSizes, Instant, Offset, PartitionId, Retention, StreamId, Term,
+    TierChange, TierCommand, TierUpdate, Timestamp,
 };
 
 use super::EventStore;
@@ -91,17 +91,12 @@ impl EventStore {
             let Some(limits @ StreamLimits { retention, .. }) = limits(stream) else { continue };
             let cutoff = self.cutoff(partition, retention.age, now);
             log.prepare_for(retention, cutoff)?;
-            log.live_keys.lock().note_limit(term.and(retention.compaction).and(retention.bytes));
             let Some(term) = term else { continue };
             let count = plan.expiries.len() + plan.reports.len();
             if count < COMMANDS_MAX {
                 let id = EventLogId { stream, partition };
                 let command = |change| (term, TierCommand { log: id, change });
                 let (sizes, measured) = log.measure(limits)?;
-                if let Some(question) = log.size_question() {
-                    self.size_questions.lock().insert(log.id, question);
-                    self.directory.streams.note_change(stream);
-                }
                 let noted_to =
                     self.ages.lock().get(&partition).map(EventAges::end).unwrap_or_default();
                 plan.expiries.extend(log.expiry(retention, cutoff, noted_to, &sizes)?.map(command));
@@ -151,7 +146,7 @@ impl EventStore {
         for (stream, partition) in self.stream_partitions() {
             self.update_tier(
                 partition,
-                &TierUpdate::Measured(stream, LoggedSizes::default().into()),
+                &TierUpdate::Measured(stream, EventSizes::default().into()),
             );
             self.update_tier(partition, &TierUpdate::Leading(Term(0)));
         }
@@ -175,19 +170,15 @@ impl PartitionLog {
         sizes: &EventSizes,
     ) -> Result<Option<TierChange>> {
         let (start, end) = (self.with_objects(|list| list.start()), self.end());
-        let by_bytes = retention.bytes.map_or(start, |limit| match sizes.expiry(limit) {
-            expiry if expiry <= start || retention.compaction.is_none() => expiry,
-            expiry => self
-                .end_to_count()
-                .map_or(start, |end| expiry.min(self.live_keys.lock().expiry(limit, sizes, end))),
-        });
-        if retention.compaction.is_some() && self.live_keys.lock().is_waiting() {
+        let limit = retention.bytes.filter(|_| retention.compaction.is_none());
+        let by_bytes = limit.map(|it| sizes.expiry(it)).filter(|&it| it >= self.compacted_to());
+        if retention.compaction.is_some() && self.requested_pass.lock().pending().is_some() {
             self.directory.streams.note_change(self.id.stream);
         }
         let of_objects = self.with_objects(|list| list.end_before(cutoff));
         let by_age =
             self.expiry_by_age(retention, cutoff)?.max(self.expiry_if_empty(cutoff, noted_to));
-        let expiry = by_age.max(of_objects).max(by_bytes).min(end);
+        let expiry = by_age.max(of_objects).max(by_bytes.unwrap_or(start)).min(end);
         Ok((expiry > start).then_some(TierChange::Expire(expiry)))
     }
 

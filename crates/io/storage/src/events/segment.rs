@@ -13,14 +13,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{FirstCompression, Offset, SizeBasis, SizedRange, Timestamp};
+use kore_model::{Offset, SizedRange, Timestamp};
 use kore_records::RecordBatch;
 
 use super::consistency::{CompactedSegment, is_stale};
 use super::directory::EventDirectory;
-use super::file_name::{EventFileName, FileId, SegmentSummary};
+use super::file_name::{EventFileName, FileId, SegmentOrigin, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
-use super::packing::{Packer, compression_of, may_be_unpacked_bundle, unpack, unpacked_headers};
+use super::packing::{Packer, unpack, unpacked_headers};
 use super::record_set::{RecordBatchRef, batches_in};
 use super::salt::Salt;
 use super::salvage::{LocatedBatch, valid_batches};
@@ -163,9 +163,10 @@ impl EventSegment {
         )))
     }
 
-    /// Whether `batch` is next in offset order, and the segment is within its limits.
+    /// Whether `batch` is next in offset order and of the segment's origin, and the segment is within its limits.
     pub fn accepts(&self, batch: &RecordBatch, limits: &SegmentLimits) -> bool {
-        self.accepts_after(&self.summary, batch, limits)
+        (self.file_id.origin() == SegmentOrigin::Copy) == limits.is_copy
+            && self.accepts_after(&self.summary, batch, limits)
     }
 
     /// The first run of `batches`, as far as the segment accepts it.
@@ -502,14 +503,13 @@ impl EventSegment {
         })
     }
 
-    /// The offsets and the size of as much as is known to end by `end`, with no read of the file.
-    pub fn part_before(&self, end: Offset) -> Option<(Range<Offset>, u64)> {
+    /// The size of as much as is known to end by `end`, with no read of the file.
+    pub fn bytes_before(&self, end: Offset) -> u64 {
         if self.summary.end <= end {
-            return Some((self.offsets(), self.summary.bytes));
+            return self.summary.bytes;
         }
-        let extents = &self.open.as_ref()?.index.0;
-        let before = &extents[..extents.partition_point(|it| it.end <= end)];
-        Some((self.file_id.first..before.last()?.end, before.iter().map(|it| it.len as u64).sum()))
+        let extents = self.open.iter().flat_map(|it| &it.index.0);
+        extents.take_while(|it| it.end <= end).map(|it| it.len as u64).sum()
     }
 
     /// What its events from `from` on take, by extent. It reads the extent that `from` divides, if any.
@@ -528,34 +528,9 @@ impl EventSegment {
                 };
                 bytes = batches.iter().map(part).sum();
             }
-            let (end, compression) =
-                (extent.end.min(self.summary.end), FirstCompression::Uncompressed);
-            sizes.push(SizedRange { end, bytes, compression, basis: SizeBasis::SAMPLED });
+            sizes.push(SizedRange { end: extent.end.min(self.summary.end), bytes: bytes.max(1) });
         }
         Ok(sizes)
-    }
-
-    /// The best compression of the record batches from `from` to the end of its extent.
-    pub fn compression_from(&self, disk: &dyn Disk, from: Offset) -> Result<FirstCompression> {
-        let (bytes, batches) = self.load(disk, |index| index.covering(from, 0))?;
-        let wanted = batches.iter().filter(|(_, it)| from < it.end());
-        let all = wanted.map(|(at, it)| compression_of(&bytes.slice(*at..at + it.len), it));
-        Ok(all.fold(FirstCompression::Uncompressed, Ord::min))
-    }
-
-    /// Whether any record batch in the extent with `offset` [may have been a bundle](may_be_unpacked_bundle).
-    pub fn may_have_unpacked(&self, disk: &dyn Disk, offset: Offset) -> Result<bool> {
-        let (bytes, batches) = self.load(disk, |index| index.covering(offset, 0))?;
-        Ok(batches.iter().any(|(at, it)| may_be_unpacked_bundle(bytes.slice(*at..at + it.len), it)))
-    }
-
-    /// What the extent with `offset` would take if it were compressed, and what it takes.
-    pub fn compressed_share(&self, disk: &dyn Disk, offset: Offset) -> Result<(u64, u64)> {
-        let (bytes, batches) = self.load(disk, |index| index.covering(offset, 0))?;
-        let unpacked = batches.iter().filter(|(_, it)| !it.is_packed);
-        let plain = Vec::from_iter(unpacked.map(|(at, it)| &bytes[*at..at + it.len])).concat();
-        let saved = kore_compression::shrink_to(&plain, 100).map_or(0, |it| plain.len() - it.len());
-        Ok(((bytes.len() - saved) as u64, bytes.len() as u64))
     }
 
     /// Reads and verifies the extents that `choose` picks. Returns their bytes, and the position of

@@ -68,10 +68,6 @@ impl StreamTable {
         self.streams.lock().keys().copied().collect()
     }
 
-    pub fn bytes(&self, stream: StreamId) -> u64 {
-        self.streams.lock().get(&stream).map_or(0, |it| it.bytes.load(Relaxed))
-    }
-
     pub fn note_change(&self, stream: StreamId) {
         self.streams.lock().get(&stream).inspect(|it| it.note_change());
     }

@@ -201,7 +201,7 @@ impl BackupRun {
             (_, NodeRequest::GrantLease(ticket, grantor)) => {
                 Some(world.cluster.grant_site_lease(host, self.source.random(), ticket, grantor))
             }
-            (_, NodeRequest::Stored(_) | NodeRequest::Sizes(_)) => {
+            (_, NodeRequest::Stored(_)) => {
                 unreachable!("no backup asks that")
             }
             (_, NodeRequest::ReadFile(read)) => Some(world.cluster.read_file(host, read)),

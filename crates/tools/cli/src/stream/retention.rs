@@ -14,7 +14,8 @@ pub struct RetentionFlags {
     /// it is compacted]
     #[arg(long, value_name = "TIME", value_parser = parse_age)]
     retention: Option<Duration>,
-    /// Unless a partition would then hold more than this, such as 500MiB, or `none`
+    /// Unless a partition would then hold more than this, such as 500MiB, or `none`. It deletes
+    /// nothing of a compacted stream
     #[arg(long, value_name = "SIZE", value_parser = parse_limit)]
     retention_bytes: Option<ByteLimit>,
     /// Also remove an event once a later one has its key. The stream's offsets then have gaps

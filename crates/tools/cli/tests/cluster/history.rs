@@ -341,9 +341,9 @@ async fn a_new_replica_gets_the_events_that_one_peer_has_dropped_and_another_has
     until_whole(&kore, 2).await;
 }
 
-/// Under 64 KiB of a stream with no limit have no logged size, just like an earlier release's events.
+/// Under 64 KiB of a stream with no limit have no logged size yet. Their segments say that they are no copies.
 #[tokio::test]
-async fn new_events_push_out_unmeasured_ones_only_once_every_replica_has_said_what_those_take() {
+async fn a_limit_counts_events_that_were_not_measured_before_every_node_restarted() {
     let options = Options { partitions: 1, secure: true, ..Kore::options(3) };
     let (mut kore, store) = (Kore::start_with(options).await, backup_dir());
     // A backup has at least one replica write its events.
@@ -377,13 +377,12 @@ async fn new_events_push_out_unmeasured_ones_only_once_every_replica_has_said_wh
     kore.nodes.stop(2);
     kore.run(&format!("stream alter {STREAM} --retention-bytes 85000")).text();
     until_retention_has_run(&kore, "first").await;
+    assert_eq!(first_kept(&kore, STREAM).await, 0);
 
     // It is too large to wait in memory.
     append(&kore, STREAM, 70_000).await;
     until_retention_has_run(&kore, "second").await;
-    assert_eq!(first_kept(&kore, STREAM).await, 0);
-    kore.nodes.restart(2).unwrap();
-    until("the limit applies to both", async || first_kept(&kore, STREAM).await == 1).await;
+    assert_eq!(first_kept(&kore, STREAM).await, 1);
 }
 
 #[tokio::test]

@@ -123,10 +123,11 @@ async fn the_time_since_a_backup_of_the_first_release_is_in_doubt_as_far_as_the_
 #[tokio::test]
 async fn streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore() {
     let _room = Kore::room().await;
-    for is_restored in [false, true] {
+    let releases = ["5e9d2a8b", "aee78dda"].into_iter();
+    for (release, is_restored) in releases.flat_map(|it| [(it, false), (it, true)]) {
         let options = Options { flags: vec!["--single-node".into()], ..Kore::options(1) };
         let (mut nodes, stored): (_, kore_stored::NearLimits) =
-            unpack_for(&archive("near-limits/5e9d2a8b"), options);
+            unpack_for(&archive(&format!("near-limits/{release}")), options);
         if is_restored {
             fs::remove_dir_all(nodes.data_dir(0)).unwrap();
             let backups = nodes.dir().join(BACKUPS).display().to_string();

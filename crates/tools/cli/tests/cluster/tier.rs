@@ -530,7 +530,7 @@ async fn a_backup_has_the_tier_and_a_restored_cluster_leaves_the_originals_objec
 }
 
 #[tokio::test]
-async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_compressed() {
+async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_as_nothing() {
     let (kore, dir) = (Kore::start(1).await, TempDir::new().unwrap());
     let [backups, tier] = ["backups", "tier"].map(|it| format!("{}/{it}", dir.path().display()));
     // They fill two objects, but take too little on disk to be measured.
@@ -557,7 +557,6 @@ async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_co
     };
     await_retention("first").await;
     shell.read(&format!("stream alter {STREAM} --retention-bytes 1MiB")).unwrap();
-    // This would pass the limit if the old events had been scaled to fit that.
     let client = backup::connect(&cluster).await;
     let value = Some(crate::support::noise(300_000).into());
     client.append(STREAM, Event { value, ..kore.event_on(0, "") }).await.unwrap();
@@ -567,7 +566,11 @@ async fn events_that_are_restored_to_the_tier_before_they_were_measured_count_co
     assert_eq!(page.first, Offset(0));
 
     shell.read("stream alter lowered --retention-bytes 1000").unwrap();
-    until("they count for something", async || {
+    await_retention("fourth").await;
+    let page = client.fetch(Fetch::new("lowered", FIRST, Start::OLDEST)).await.unwrap();
+    assert_eq!(page.first, Offset(0));
+    client.append("lowered", Event::new("", crate::support::noise(300_000))).await.unwrap();
+    until("a later event fills the limit", async || {
         let page = client.fetch(Fetch::new("lowered", FIRST, Start::OLDEST)).await;
         page.is_ok_and(|it| it.first > Offset(0))
     })
