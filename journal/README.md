@@ -73,7 +73,8 @@ Read these five first:
 | [member-is-its-disk](member-is-its-disk.md) | What does an empty directory mean? | Silence. Only a command or the control group founds, replaces or retires a member, and no timer ends a wait. | Stands. |
 | [time](time.md) | What if one clock is wrong? | Entries carry bounds on the time, taken from the clocks of a node and its neighbours. A lifetime starts at the upper bound and ends by the lower. | Stands. `cluster-time` changes which clocks are compared. |
 | [cluster-time](cluster-time.md) | What if most clocks jump? | Cluster time runs with the monotonic clocks. | Stands. `one-rule-for-time` replaces its rules for stops and pauses. |
-| [one-rule-for-time](one-rule-for-time.md) | How do stops and pauses count, with no operator and no round trip? | A lifetime ages only by measured time, and a key also by a stop that synchronised clocks show. | Stands. |
+| [one-rule-for-time](one-rule-for-time.md) | How do stops and pauses count, with no operator and no round trip? | A lifetime ages only by measured time, and a key also by a stop that synchronised clocks show. | Stands. `no-time-no-service` ends its serving in doubt, and its tie-break. |
+| [no-time-no-service](no-time-no-service.md) | What does a node do that does not know the time? | It serves nothing, until NTP, a peer or an operator tells it. | Stands. |
 | [assumptions](assumptions.md) | Which assumptions could Kore do without? | None of the six that stay. The rest are known issues. | Stands. |
 | [delayed-deletions](delayed-deletions.md) | How can a key keep its expiry through a reboot, and never end early? | Its deletion is delayed, by a range of versions. | Stands. |
 | [event-ages](event-ages.md) | How old is an event, if its date may be wrong? | Its log maps dates to measured time, in the replicated state. | Stands. |

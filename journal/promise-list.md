@@ -58,7 +58,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 36. A failed condition reports what was really there, never an aborted batch's work. The loser of a race to create a key is shown the winner's value. A lock conflict is never reported as a failed condition. *(guarantees, Tables; commit, rule 10)*
 37. A key's versions only rise, across deletion and expiry too. *(guarantees, Tables)*
 38. A counter is the sum of its adds and keeps its bounds, for unbounded, bounded and escrow adds. An absent or expired key counts as 0, an add keeps the expiry, and overflow or a value that is no counter aborts. *(guarantees, Tables; api, Counters)*
-39. A key lives for at least its TTL, to within the delay between nodes, and at most 100 ms, even if every wall clock jumps. Once seen gone, it stays gone. A put replaces the expiry. *(guarantees, Tables; clocks, The rule; api, TTL)*
+39. A key lives for at least its TTL, to within 100 ms, and about 100 ms more for each pause or jump of a machine's clocks, even if every wall clock jumps. Once seen gone, it stays gone. A put replaces the expiry. *(guarantees, Tables; clocks, The rule; api, TTL)*
 40. A key goes soon after its TTL, however busy it is, and its memory is freed. No batch, get or scan finds it after its TTL: each waits until it is deleted. It can be shown for under a second of doubt. *(guarantees, Tables; commit, rule 9; clocks, The rule)*
 41. Wrong or jumping wall clocks, on a minority or on all nodes, expire nothing, delete no event and stop no write. Status names them. *(clocks, The rule)*
 42. After all machines reboot, a key ages by the stop only if the stop is believed, and no ID runs twice. No stop, restore or `accept-clocks` ages an event, a request ID, a Kafka producer or an idle group. *(clocks, The rule and Accepting the clocks)*
@@ -166,7 +166,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 108. Partition *p* is in group *p* mod `--raft-groups`: 48 by default, or 3 for each node if that is more. Clients need not know of groups, and every other promise holds for any number of them. *(architecture, opening; running, Flags)*
 109. A cluster keeps the number of groups that it was founded with. An upgraded one keeps a group for each partition. *(capacity, Growing and healing; CHANGELOG, What is new)*
 110. After `kore restore --raft-groups N`, keys stay on their partitions, with their versions, offsets and request IDs. Each batch that was in flight is whole or absent. *(backup, Changing the number of Raft groups)*
-111. Regrouping refuses a backup that was taken while a stop was in doubt. Consumer groups that get no slot keep their offsets, and are listed once they are used. *(backup, Changing the number of Raft groups)*
+111. Regrouping refuses only a backup that an earlier release took while a stop was in doubt. Consumer groups that get no slot keep their offsets, and are listed once they are used. *(backup, Changing the number of Raft groups)*
 112. A dropped stream or one broken link stalls no other writes. A node that cannot reach a peer forwards through a third after about a second, and one that no neighbour hears gives up its leaders after 2 s. *(CHANGELOG, What you will notice; operating, A broken link)*
 113. If a participant does not answer, home aborts the attempt after half a second, and later attempts lock nothing elsewhere. Such batches take at most half of their coordinator's capacity. *(commit, rule 12)*
 
@@ -190,9 +190,9 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 
 127. A lifetime ages only by time that a monotonic clock has measured since its request arrived, so no jump of a wall clock ends a key, an ID or an event early. The order of commits and reads never depends on time. *(clocks, opening and The rule)*
 128. With synchronised clocks, a stop of all machines is believed, however long, with no operator. Expiry times stay. `--trust-clock` takes a clock for synchronised. *(clocks, opening and The rule)*
-129. Without synchronised clocks, the cluster serves after a stop of all machines, with the stop in doubt. A key that may have expired in it is kept, and is not shown. *(clocks, The rule)*
-130. During a doubt writes go on, and a put or delete with no condition replaces a key at once. A request that depends on a key in doubt waits for no longer than the rest of its TTL, and at its deadline is not attempted, with a reason that names the clocks. *(clocks, During a doubt)*
-131. The status names the clocks during a doubt, and is unhealthy if they show a stop of over 10 s, or if most are over 10 s off. *(clocks, The rule and During a doubt)*
+129. After a stop of all machines, a restore or a wide tie, nothing is served until NTP, a peer or an operator gives the time. *(clocks, When the time is not known)*
+130. A put or delete with no condition replaces a key in doubt at once. A request that depends on a key in doubt waits for no longer than the rest of its TTL, and at its deadline is not attempted, with a reason that names the clocks. *(clocks, Keys in doubt)*
+131. The status is unhealthy, and says what to do, while the time is not known or most clocks are over 10 s off. *(clocks)*
 132. `accept-clocks` changes nothing without `--yes`, and needs a majority of clocks to agree within about a second. Keys keep the time that they had left, less any stop in doubt. *(clocks, Accepting the clocks)*
 133. After `accept-clocks --after-pause`, no key is found after its TTL, and none is deleted early. *(clocks, Accepting the clocks)*
 134. If most clocks are synchronised and 0.25 to 10 s ahead for a minute, time leaps to them and ages nothing. If they are up to 10 s behind, it falls back by 1 ms a second. If accepted time goes back, events' times stand still. *(clocks, The rule and Accepting the clocks)*

@@ -448,7 +448,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-1603-lone-paused-clock](bug-1603-lone-paused-clock.md) | A machine that was paused while the others rebooted kept expired keys alive. | While cluster time rests on one machine, what the wall clocks show beyond it is in doubt. | Fixed. |
 | [bug-1604-cuts-keep-leaders-resting](bug-1604-cuts-keep-leaders-resting.md) | Tries at a snapshot kept each other from succeeding. | A cut pauses no leader until all have said that they are not resting. | Fixed. |
 | [bug-1605-proven-before-it-is-saved](bug-1605-proven-before-it-is-saved.md) | A node reported the end of its probation before its disk had it. | A node now reports that only once the mark is synced. | Fixed. |
-| [bug-1610-clocks-come-back-behind](bug-1610-clocks-come-back-behind.md) | Clocks that come back behind after a stop keep expired keys alive. | Older keys wait for NTP, if the machines had it. | Open. |
+| [bug-1610-clocks-come-back-behind](bug-1610-clocks-come-back-behind.md) | Clocks that come back behind after a stop keep expired keys alive. | Nothing is served until the time is known. | Fixed. |
 | [bug-1611-restart-hides-a-resume](bug-1611-restart-hides-a-resume.md) | A restart just after a resume hides it, and writes are lost. | None. | Open. |
 | [bug-1612-pause-under-a-tenth-of-a-second](bug-1612-pause-under-a-tenth-of-a-second.md) | A pause of under 100 ms ended a key early. | A lifetime begins no earlier than by its checker's time, and a small correction is a leap too. | Fixed. |
 | [bug-1613-deleted-late-after-a-reboot](bug-1613-deleted-late-after-a-reboot.md) | A key that is put just before its replicas reboot is deleted late. | None. | Open. |
@@ -581,7 +581,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2506-bases-named-out-of-order](bug-2506-bases-named-out-of-order.md) | An older base passed for the newest. | Names rise with every cut. | Fixed. |
 | [bug-2507-promotion-needs-damaged-base](bug-2507-promotion-needs-damaged-base.md) | A lost site's promotion chose a cut whose base was damaged. | It reads a base that any machine may need. | Fixed. |
 | [bug-2508-slow-record-grants-no-lease](bug-2508-slow-record-grants-no-lease.md) | A record that was slow to read granted no site lease. | Only three requests follow the ticket. | Fixed. |
-| [bug-2510-regroup-in-a-doubt](bug-2510-regroup-in-a-doubt.md) | A backup that was taken in a doubt cannot be restored to other Raft groups. | None yet. | Open. |
+| [bug-2510-regroup-in-a-doubt](bug-2510-regroup-in-a-doubt.md) | A backup that was taken in a doubt cannot be restored to other Raft groups. | No new backup has a doubt. An earlier release's is still refused. | Fixed. |
 | [bug-2509-old-standby-exits-at-upgrade](bug-2509-old-standby-exits-at-upgrade.md) | The upgrade's steps left a standby unable to follow. | The standby is upgraded first. | Fixed. |
 | [bug-2105-tails-starve-own-requests](bug-2105-tails-starve-own-requests.md) | Under a quota of bytes, a processor whose handler read a table never committed. | Requests keep half of the rate. | Fixed. |
 | [bug-2106-abandoned-fetch-is-charged](bug-2106-abandoned-fetch-is-charged.md) | A throttled Kafka fetch was served and charged after its client had closed the connection. | It is dropped. | Fixed. |
@@ -604,7 +604,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2600-old-backup-counts-as-synchronised](bug-2600-old-backup-counts-as-synchronised.md) | A backup of 0.1.0 counted as one of synchronised clocks, so with no NTP every restored key with a TTL waited. | It counts as one with no NTP. | Fixed. |
 | [bug-2601-cut-off-follower-reads-a-dropped-table](bug-2601-cut-off-follower-reads-a-dropped-table.md) | A replica that was cut off served a dropped table's pages. | A follower serves a page only to its leader. | Fixed. |
 | [bug-2602-pause-in-a-doubt-shows-keys-late](bug-2602-pause-in-a-doubt-shows-keys-late.md) | A majority's pause during a doubt showed keys late, even once it had heard another node. | What the wall clocks gain in a doubt is no known part of the stop. | Fixed. |
-| [bug-2603-events-of-a-doubt-are-dated-early](bug-2603-events-of-a-doubt-are-dated-early.md) | An event that commits in a doubt is dated early by the stop. | None is possible. | Open. |
+| [bug-2603-events-of-a-doubt-are-dated-early](bug-2603-events-of-a-doubt-are-dated-early.md) | An event that commits in a doubt is dated early by the stop. | Nothing is served until the time is known. | Fixed. |
 | [bug-2604-expiry-stays-early-after-a-doubt](bug-2604-expiry-stays-early-after-a-doubt.md) | A key that was put in a doubt kept its early expiry, if a machine that ran throughout ended the doubt. | Such keys move by the stop. | Fixed. |
 | [bug-2201-throttled-tier-starves-a-fetch](bug-2201-throttled-tier-starves-a-fetch.md) | Throttled reads of the tier kept a Kafka consumer from a healthy topic. | A fetch reads in the background whatever its node lacks. | Fixed. |
 | [bug-2250-rehearsed-upgrade-deletes-objects](bug-2250-rehearsed-upgrade-deletes-objects.md) | A copy that rehearsed an upgrade deleted the original's objects. | An earlier release's tier awaits an operator. | Fixed. |
@@ -684,8 +684,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3107-first-send-outlives-its-cancel](bug-3107-first-send-outlives-its-cancel.md) | A first send that a node held committed after its cancel. | The node dates it by its arrival. | Fixed. |
 | [bug-3108-paused-majority-sets-the-rest-back](bug-3108-paused-majority-sets-the-rest-back.md) | A paused majority set the other nodes back for good. | One was undone, for bug 3150. | Open. |
 | [bug-3150-one-jump-takes-all-along](bug-3150-one-jump-takes-all-along.md) | One monotonic clock's jump ended every key and ID, and retries ran twice. | The fix of bug 3108 is undone. | Fixed. |
-| [bug-3151-leaders-monotonic-clock-jumps](bug-3151-leaders-monotonic-clock-jumps.md) | A jump of a leader's monotonic clock ends its partitions' keys early. | None. | Open. |
-| [bug-4100-fast-clock-wins-a-tie](bug-4100-fast-clock-wins-a-tie.md) | One fast clock ends keys early while another node is down. | None. | Open. |
+| [bug-3151-leaders-monotonic-clock-jumps](bug-3151-leaders-monotonic-clock-jumps.md) | A jump of a leader's monotonic clock ends its partitions' keys early. | A follower that is behind objects, and a stamp stays near its check. | Fixed. |
+| [bug-4100-fast-clock-wins-a-tie](bug-4100-fast-clock-wins-a-tie.md) | One fast clock ends keys early while another node is down. | A wide tie stops service, and a narrow one goes to the slower clock. | Fixed. |
 | [bug-2150-scrape-passes-the-memory-limit](bug-2150-scrape-passes-the-memory-limit.md) | Measuring the lag of wide groups took a node past its memory limit. | Offsets are read in pages, for a few groups at a time. | Fixed. |
 | [bug-2151-groups-with-no-lag-metric](bug-2151-groups-with-no-lag-metric.md) | A node with many groups left the same ones out of every scrape. | Groups take turns. | Fixed. |
 | [bug-2152-wide-group-passes-the-memory-limit](bug-2152-wide-group-passes-the-memory-limit.md) | One request to a wide group can take a node past its memory limit. | None. | Open. |

@@ -1,6 +1,6 @@
 # Bug 3151: a jump of a leader's monotonic clock ends keys early
 
-**This is open. A prototype mends jumps of over 250 ms in the simulator.**
+**This is fixed, by [no-time-no-service](../no-time-no-service.md). A follower that is behind objects, and a stamp stays near its check.** The test is `a_jump_of_one_monotonic_clock_changes_no_lifetime`. The rest of this entry is from before that.
 
 **Found by.** The control for [bug 3150](bug-3150-one-jump-takes-all-along.md), on real processes of `5e9d2a8b`.
 
@@ -12,5 +12,3 @@
 Jumps from a third of a second to 10 minutes then ended no key early, and 2,000 fresh seeds passed with `--mixed`. A jump of 230 ms still did, since an idle worker reads its clock only every 100 ms.
 
 **What is left.** It was never run on real processes, where a busy machine has such gaps often. So its cost is unknown, and it is left out.
-
-**Test.** `a_jump_of_a_leaders_monotonic_clock_ends_no_key_early` is expected to fail.

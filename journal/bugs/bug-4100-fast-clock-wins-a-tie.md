@@ -1,6 +1,6 @@
 # Bug 4100: one fast clock ends keys early while another node is down
 
-**This is open. A reworded assumption had come to cover it, which that of release 0.2.0 did not.**
+**This is fixed, by [no-time-no-service](../no-time-no-service.md). A wide tie stops service, and a narrow one goes to the slower clock.** The test is `a_wide_tie_stops_service_until_the_third_node_is_back`. The rest of this entry is from before that.
 
 **Found by.** A comparison of the guarantees with those of `5e9d2a8b`.
 
@@ -10,5 +10,3 @@
 
 **Why it stays.** This is argued. To two nodes, "A gained" reads the same as "B was paused", and in the second case the key must be gone.
 To dispute each such leap would put every key in doubt after an ordinary pause, and a clock that gains under 10 ms at a time makes no leap to dispute.
-
-**Test.** `a_clock_that_gains_while_another_node_is_down_ends_no_key_early` is expected to fail.

@@ -209,7 +209,7 @@ func (m *Nemesis) recover() {
 			m.rig.cli(serveLimit, "cluster", "clear-torn-batches", "--yes")
 		}
 		isHealthy, isSettled := m.rig.status()
-		if m.rig.has(withNoNTP) && (!isHealthy && now() > waitMax-11*second || isSettled && m.flip(0.25)) {
+		if m.rig.has(withNoNTP) && !isHealthy && now() > waitMax-11*second {
 			m.acceptClocks()
 		}
 		return isSettled

@@ -105,13 +105,13 @@ func (c *Client) countTierReads() {
 
 // Clocks that are not synchronised.
 
-// acceptClocks is the operator's part in a doubt. A doubt that leaves the status healthy may last for some episodes.
+// acceptClocks is the operator's part after a stop of all machines, when the status says that nothing is served.
 func (m *Nemesis) acceptClocks() {
 	output, _ := m.rig.cli(20*second, "cluster", "status", "--json", "--timeout=3s")
 	var status struct{ Problems []struct{ Kind string } }
 	json.NewDecoder(strings.NewReader(output)).Decode(&status)
 	if slices.ContainsFunc(status.Problems, func(p struct{ Kind string }) bool {
-		return p.Kind == "clocks_disagree" || p.Kind == "short_stop_in_doubt"
+		return p.Kind == "clocks_disagree"
 	}) {
 		output, _ := m.rig.cli(serveLimit, "cluster", "accept-clocks", "--yes")
 		m.rig.fault("kore cluster accept-clocks: %s", strings.ReplaceAll(output, "\n", " "))

@@ -791,11 +791,6 @@ func (l *Load) flood(seconds T) {
 func (l *Load) commitsOn(part int, through []*Node) bool {
 	op := l.h.newOp("probe")
 	l.publish(op, pay, (part+l.h.Partitions-l.h.FirstOf[pay])%l.h.Partitions, "probe")
-	// In a doubt, an ID that is dated by our clock alone waits if the nodes' clocks are ahead.
-	if l.h.hasTrueDates() {
-		l.generateID(op, 0)
-	} else {
-		op.Chosen = fmt.Sprint("id", l.era, "-", op.N)
-	}
+	l.generateID(op, 0)
 	return l.try(op, "send", viaGRPC, pick(through).index, time.Second).Out == committed
 }

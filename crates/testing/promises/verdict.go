@@ -185,7 +185,7 @@ var borrowed = []struct {
 func (h *History) promisesOfRule(rule string) []int {
 	promises := rules[rule]
 	has := slices.Concat(h.Features, []string{""})
-	if h.hasTrueDates() && slices.ContainsFunc(h.Episodes, func(e Episode) bool { return e.Name == "power-all" }) {
+	if h.hasNTP() && slices.ContainsFunc(h.Episodes, func(e Episode) bool { return e.Name == "power-all" }) {
 		has = append(has, "(power-all with NTP)")
 	}
 	for _, backup := range h.Backups {

@@ -143,10 +143,10 @@ const (
 	ClockStatus_FOLLOWING ClockStatus_State = 1
 	// The wall clocks have jumped, and cluster time has not followed them.
 	ClockStatus_HOLDING ClockStatus_State = 2
-	// Every machine has rebooted, and the wall clocks say that the outage was long. Cluster time
-	// has not yet caught up with them.
+	// Cluster time is not known, as after a stop of all machines. The node serves nothing until an
+	// operator accepts the wall clocks.
 	ClockStatus_UNCONFIRMED ClockStatus_State = 3
-	// Every machine has rebooted, and the wall clocks show a time before the outage.
+	// The same, where the wall clocks have yet to get NTP back, or show a time before the stop.
 	ClockStatus_BEHIND ClockStatus_State = 4
 )
 

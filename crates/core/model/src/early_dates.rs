@@ -1,4 +1,5 @@
-//! The periods in which a log dated its events too early, because a stop was in doubt.
+//! The periods in which a log dated its events too early, because an earlier release served while a
+//! stop was in doubt.
 //!
 //! Those dates are never corrected. So a search by time goes back by what the wall clocks then said of
 //! the stop, and misses no event that was committed after that time.
@@ -97,6 +98,14 @@ impl EarlyPeriod {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_believed_stop_bounds_how_early_its_dates_are() {
+        let mut dates = EarlyDates::default();
+        dates.begin(Timestamp(1000), Duration::MAX);
+        dates.bound(Duration::from_millis(500));
+        assert_eq!(dates.earliest_date(Timestamp(2000)), Timestamp(1500));
+    }
 
     #[test]
     fn a_search_misses_no_event_of_many_doubts_and_is_exact_after_the_last() {

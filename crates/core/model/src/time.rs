@@ -83,12 +83,18 @@ pub enum ClockState {
     Following,
     /// The wall clocks have jumped, and cluster time has not followed them.
     Holding,
-    /// Every machine has rebooted, and the wall clocks say that the outage was long. Until that is
-    /// confirmed, whatever may have expired in it waits.
+    /// Cluster time is not known, as after a stop of all machines. Nothing is served until an operator
+    /// accepts the wall clocks, or a node that knows the time is heard.
     Unconfirmed,
-    /// Every machine has rebooted, and the wall clocks show a time before the outage, or have yet to get NTP
-    /// back. All keys that had a TTL then wait.
+    /// The same, where the wall clocks have yet to get NTP back, or show a time before the stop.
     Behind,
+}
+
+impl ClockState {
+    /// Whether the node serves nothing, because it does not know the time.
+    pub fn is_in_doubt(self) -> bool {
+        matches!(self, Self::Unconfirmed | Self::Behind)
+    }
 }
 
 /// The forward jumps by which cluster time has caught up with the wall clocks.
@@ -138,7 +144,7 @@ pub struct TimeOrigin {
     /// A cluster time that has certainly passed.
     pub reached: Timestamp,
     /// How far cluster time was behind the wall clocks, if it was not following them. It is
-    /// [`Self::IN_DOUBT`] if the length of a stop was.
+    /// [`Self::IN_DOUBT`] if that is not known.
     pub behind: Duration,
 }
 

@@ -146,6 +146,11 @@ impl WorkerState {
             _ => {}
         }
     }
+
+    /// Cluster time, if requests may be served by it.
+    pub fn known_time(&self) -> Option<&NodeTime> {
+        self.clock.as_ref().filter(|it| !it.is_in_doubt())
+    }
 }
 
 impl Context<'_> {

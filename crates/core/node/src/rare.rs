@@ -27,7 +27,6 @@ pub const RARE_PATHS: &[&str] = &[
     "a leader applied an entry before its own sync",
     "a leader transferred to a more eligible replica",
     "a leader logged a leap",
-    "a leader stamped an entry while a stop was in doubt",
     "a leader resigned with a batch in its log",
     "a leader stepped down for its hung disk",
     "a replica installed its own checkpoint as a snapshot",
@@ -85,6 +84,5 @@ pub const RARE_PATHS: &[&str] = &[
     "old entries were read back for a follower",
     "pending adds could overflow",
     "the checkpoint of an unloaded state was lost",
-    "the length of a stop was in doubt",
     "the log recognised a repeated request ID",
 ];

@@ -29,7 +29,8 @@ pub struct TimeBasis {
     pub late: LateRanges,
 }
 
-/// A stop of all machines that the log's time leaves out, because its length is not known.
+/// A stop of all machines that the log's time leaves out, because its length is not known. Only
+/// releases before cluster version 8 served then, so only their logs have one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TimeDoubt {
     /// The rows with later versions were written after the stop.

@@ -75,12 +75,11 @@ impl ClockBounds {
         Some(Self { earliest, latest: clocks[count - 1].latest })
     }
 
-    /// The median of monotonic clocks. A tie goes to the later, because such a clock stands still in
-    /// a pause, but does not jump.
-    pub fn upper_median(clocks: Vec<Self>) -> Option<Self> {
-        let count = clocks.len();
-        let earliest = Self::shared_by(clocks.clone(), count.div_ceil(2))?.earliest;
-        Some(Self { earliest, ..Self::shared_by(clocks, count / 2 + 1)? })
+    /// The lowest bounds that `rank` of the clocks are not past, if there are so many.
+    pub fn ranked(clocks: Vec<Self>, rank: usize) -> Option<Self> {
+        let earliest =
+            Self::shared_by(clocks.clone(), (clocks.len() + 1).checked_sub(rank)?)?.earliest;
+        Some(Self { earliest, ..Self::shared_by(clocks, rank)? })
     }
 
     /// How many milliseconds this clock is ahead of `other`, between their nearer bounds. It is

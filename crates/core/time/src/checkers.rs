@@ -37,8 +37,8 @@ pub struct Checkers {
 #[derive(Clone, Copy, Debug)]
 struct Checker {
     elapsed: ClockReading,
-    /// What that time was as it answered.
-    answered: Timestamp,
+    /// What that time was as it answered, unless it was behind ours and has lost the vote.
+    answered: Option<Timestamp>,
     steady_since: Timestamp,
     woke: Timestamp,
     /// It has counted towards every round since our elapsed time was this, and was never ahead.
@@ -103,12 +103,13 @@ impl Checkers {
         from: NodeId,
         theirs: Option<FollowerTime>,
         ours: &NodeTime,
+        asked: Instant,
         now: Instant,
     ) {
         let earlier = self.last.iter().find(|(node, _)| *node == from).and_then(|(_, it)| *it);
         let checker = theirs.filter(|&it| !ours.is_behind(it, now)).map(|it| Checker {
             elapsed: ClockReading::new(it.elapsed, now),
-            answered: it.elapsed,
+            answered: (!ours.is_ahead(it, asked)).then_some(it.elapsed),
             steady_since: it.steady_since,
             woke: it.woke,
             checks_since: earlier.map_or(ours.for_leader(now).elapsed, |it| it.checks_since),
@@ -118,8 +119,8 @@ impl Checkers {
     }
 
     /// The latest elapsed time at which a follower of our quorum answered.
-    pub(crate) fn answered(&self) -> Timestamp {
-        self.last.iter().filter_map(|(_, it)| *it).map(|it| it.answered).max().unwrap_or_default()
+    pub(crate) fn answered(&self) -> Option<Timestamp> {
+        self.last.iter().filter_map(|&(_, it)| it?.answered).max()
     }
 
     /// Whether no node of our quorum is known to have gained time since then that it had not measured.

@@ -12,17 +12,16 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::ClockBounds;
 use crate::companions::{Companions, Pause, SavedCompanions};
 use crate::heartbeat::{AGREEMENT, Estimate, Source};
-use crate::lone_clock::lag_in_doubt;
+use crate::lone_clock::may_lack_a_stop;
 use crate::rival::RivalMajority;
+use crate::ties::{Middle, Ties};
 use crate::{
     AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, LoggedTime,
-    NodeTime, PAUSE_MIN, StopLength, TOLERANCE, TimeBounds, millis, span,
+    NodeTime, PAUSE_MIN, SLACK, TOLERANCE, TimeBounds, millis, span,
 };
 
 /// Cluster time loses a millisecond in each of these periods while the wall clocks are a little behind.
 const SLEW_PERIOD: Duration = Duration::from_secs(1);
-/// Nodes slew at different instants, so they may differ by this much without being corrected.
-const SLACK: Duration = Duration::from_millis(3);
 /// A slew forward would end lifetimes early. So the time is set instead, once synchronised clocks
 /// have been this far ahead for [`STEP_WAIT`].
 const STEP_MIN: Duration = Duration::from_millis(250);
@@ -33,7 +32,7 @@ const NEWCOMER_WAIT: Duration = Duration::from_secs(10);
 const FOUNDER_WAIT: Duration = Duration::from_secs(3);
 /// How long a node keeps its first time from its shards, while some neighbour has none.
 const SPREAD_WAIT: Duration = Duration::from_millis(500);
-/// How long a rebooted node waits for others that know the time, before it believes or doubts a stop.
+/// How long a rebooted node waits for others that know the time, before it believes a stop.
 const REBOOT_WAIT: Duration = Duration::from_secs(3);
 
 /// A machine's boot ID, and its uptime now.
@@ -53,8 +52,9 @@ pub struct ClusterClock {
     boot: u64,
     companions: Companions,
     rival: RivalMajority,
-    /// What the time may lack, while it rests on one machine that may have been paused.
-    lag: Option<StopLength>,
+    ties: Ties,
+    /// Whether the time rests on one machine that may have been paused while the others were off.
+    may_lag: bool,
     /// When the clocks were first compared.
     began: Option<Instant>,
     /// When we got a time, if this disk had never known one.
@@ -119,11 +119,9 @@ impl ClusterClock {
     }
 
     /// Takes over what one of our logs knows of the time.
-    pub fn follow_log(&mut self, logged: LoggedTime, now: Instant) {
-        if let Some(ours) = &mut self.ours
-            && logged.raise(ours, now)
-        {
-            (self.steady_since, self.leapt) = (ours.elapsed.earliest.at(now), now);
+    pub fn follow_log(&mut self, LoggedTime(leaps): LoggedTime) {
+        if let Some(ours) = &mut self.ours {
+            ours.leaps = ours.leaps.merge(leaps);
         }
     }
 
@@ -151,7 +149,7 @@ impl ClusterClock {
         ClockReport { wall, is_synchronised, time, woke: self.woke, boot: self.boot }
     }
 
-    /// Returns cluster time, if it is known. A node `may_begin` it from the wall clocks if it was
+    /// Returns cluster time, once it has been known. A node `may_begin` it from the wall clocks if it was
     /// there when the partitions were placed, and has lost nothing since.
     pub fn update(&mut self, heard: &Heard, may_begin: impl FnOnce() -> bool) -> Option<NodeTime> {
         let (now, walls) = (heard.now, heard.walls());
@@ -168,7 +166,8 @@ impl ClusterClock {
             None if waited >= NEWCOMER_WAIT => Estimate::new(walls, Source::Guess),
             None => return None,
         };
-        let mut ours = vote(before, heard);
+        let mut ours = vote(before, heard, &mut self.ties);
+        let is_tied = self.ties.undecided.is_some();
         let pause = match before.source {
             Source::Own => self.companions.judge(&before, &ours, heard),
             Source::Floor => self.companions.judge_after_reboot(&before, &ours, heard),
@@ -179,8 +178,7 @@ impl ClusterClock {
             Pause::Unknown => return self.last.map(|last| NodeTime { is_apart: true, ..last }),
             Pause::Shared(leap) => ours.leaps.disputed = before.leaps.disputed + leap,
         }
-        let is_all_heard = heard.peers.len() + 1 >= heard.nodes || waited >= REBOOT_WAIT;
-        if is_all_heard {
+        if heard.peers.len() + 1 >= heard.nodes || waited >= REBOOT_WAIT {
             believe_stop(&mut ours, heard);
         }
         if self.ours.is_none() {
@@ -197,15 +195,15 @@ impl ClusterClock {
         }
         // Readings from before a pause of our machine lack it, as our time did.
         let are_fresh = heard.since() >= self.leapt;
-        let has_just_woken = !are_fresh && self.woke == self.steady_since && self.lag.is_none();
-        self.lag =
-            lag_in_doubt(&ours, heard).filter(|_| ours.source >= Source::Copy && !has_just_woken);
+        let has_just_woken = !are_fresh && self.woke == self.steady_since && !self.may_lag;
+        self.may_lag =
+            ours.source >= Source::Copy && !has_just_woken && may_lack_a_stop(&ours, heard);
         let is_agreed = note_agreement(&mut ours, heard, self.leapt, &mut self.companions);
         // Our wall clock was not paused with the peer that we copied.
         let is_borne_out =
             ours.source == Source::Copy && heard.own_wall().distance(ours.date()) <= GAP_MIN;
-        if ours.source != Source::Floor && (is_agreed && self.lag.is_none() || is_borne_out) {
-            (ours.source, self.lag) = (Source::Own, None);
+        if ours.source != Source::Floor && (is_agreed && !self.may_lag || is_borne_out) {
+            (ours.source, self.may_lag) = (Source::Own, false);
         }
         if are_fresh && ours.source == Source::Own {
             self.rival.note(&ours, heard);
@@ -214,7 +212,7 @@ impl ClusterClock {
             self.rival.overrule(&mut ours);
         }
         if ours.source != Source::Floor {
-            self.follow_walls(&mut ours, heard, are_fresh);
+            self.follow_walls(&mut ours, heard, are_fresh && !is_tied);
         }
         if ours.leaps.total_ms() != before.leaps.total_ms() {
             ours.leaps.until = ours.leaps.until.max(ours.date().earliest.at(now));
@@ -225,17 +223,10 @@ impl ClusterClock {
         if is_spreading && self.last.is_none() && heard.times().count() + 1 < heard.voters {
             return None;
         }
-        let stop = match (ours.source, self.last.and_then(|last| last.stop)) {
-            // We give no time at all, since every event would be dated too early by the stop.
-            (Source::Floor, _) if !is_all_heard => return None,
-            (Source::Floor, Some(stop)) if !are_fresh => Some(stop),
-            // Clocks that NTP kept right may come back behind, and it has yet to answer.
-            (Source::Floor, _) if ours.was_synchronised => {
-                Some(StopLength { max: Duration::MAX, ..heard.stop_length(ours.date().earliest) })
-            }
-            (Source::Floor, _) => Some(heard.stop_length(ours.date().earliest)),
-            _ => self.lag,
-        };
+        let is_in_doubt = self.is_in_doubt();
+        if is_in_doubt && self.last.is_none() {
+            return None;
+        }
         let own_wall = heard.own_wall().earliest;
         let jumped = |last: NodeTime| {
             if last.shows_a_pause(heard.wall, now) { Some(now) } else { last.jumped }
@@ -243,7 +234,7 @@ impl ClusterClock {
         self.last = Some(NodeTime {
             ours,
             walls,
-            stop,
+            is_in_doubt,
             steady_since: self.steady_since,
             woke: self.woke,
             is_apart: self.companions.are_partial(),
@@ -253,6 +244,13 @@ impl ClusterClock {
             jumped: self.last.and_then(jumped),
         });
         self.last
+    }
+
+    /// Whether our time may lack a stop of all machines, or is one side of a tie.
+    fn is_in_doubt(&self) -> bool {
+        self.may_lag
+            || self.ties.undecided.is_some()
+            || self.ours.is_some_and(|it| it.source == Source::Floor)
     }
 
     /// Keeps a known time near the wall clocks, and notes what they would show of a later stop.
@@ -285,7 +283,7 @@ impl ClusterClock {
             ours.lead += if ours.was_synchronised { span(ahead) } else { Duration::ZERO };
         }
         let is_led = is_vote_sound && synchronised.is_some() && ours.lead >= STEP_MIN;
-        self.led_since = self.led_since.or(Some(now)).filter(|_| is_led && self.lag.is_none());
+        self.led_since = self.led_since.or(Some(now)).filter(|_| is_led && !self.may_lag);
         if self.led_since.take_if(|since| now - *since >= STEP_WAIT).is_some() {
             ours.leaps.set_ms += millis(std::mem::take(&mut ours.lead));
         }
@@ -300,13 +298,16 @@ impl ClusterClock {
         asked: Instant,
         now: Instant,
     ) -> Option<bool> {
-        let after_pause = after_pause || self.lag.is_some();
+        let after_pause = after_pause || self.may_lag || self.ties.undecided.is_some();
         let refusal = (now - asked >= HEARING_TIME).then_some(false);
         let (Some(mut heard), Some(ours)) = (heard, &mut self.ours) else { return refusal };
         heard.peers.retain(|peer| peer.after >= asked);
         let Some(walls) = heard.agreed_walls(false) else { return refusal };
-        // If we have just woken, the vote has yet to make up for our pause.
-        if refusal.is_none()
+        if let Some(slower) = self.ties.undecided.take() {
+            // The faster clock may have jumped. If it has not, the wall clocks show the other's pause.
+            ours.elapsed = slower;
+        } else if refusal.is_none()
+            // If we have just woken, the vote has yet to make up for our pause.
             && heard.times().any(|it| it.elapsed.earliest - ours.elapsed.latest > GAP_MIN)
         {
             return None;
@@ -349,9 +350,9 @@ impl ClusterClock {
         self.ours.zip(heard).map_or_else(ClockStatus::default, |(ours, heard)| {
             let (date, walls) = (ours.date(), heard.walls());
             let awaits_ntp = ours.source == Source::Floor && ours.was_synchronised;
-            let state = match ours.source == Source::Floor || self.lag.is_some() {
+            let state = match self.is_in_doubt() {
                 true if date.earliest - walls.latest > TOLERANCE => ClockState::Behind,
-                // Every older key waits, and NTP will end that with no operator.
+                // NTP will end the doubt with no operator.
                 true if awaits_ntp => ClockState::Behind,
                 true => ClockState::Unconfirmed,
                 false if date.distance(walls) <= TOLERANCE => ClockState::Following,
@@ -364,7 +365,7 @@ impl ClusterClock {
 }
 
 /// Corrects our estimate by the peers'. Our monotonic clock stands still while our machine is paused.
-fn vote(before: Estimate, heard: &Heard) -> Estimate {
+fn vote(before: Estimate, heard: &Heard, ties: &mut Ties) -> Estimate {
     let all = heard.times().chain([before]);
     let leaps = all.clone().fold(before.leaps, |sum, it| sum.merge(it.leaps));
     let floor =
@@ -383,21 +384,43 @@ fn vote(before: Estimate, heard: &Heard) -> Estimate {
             && (is_settled || !floor.is_some_and(is_behind))
             && (it.leaps.epoch == newest.leaps.epoch || !is_behind(newest))
     };
-    let median_of = |source| {
-        let voters = all.clone().filter(|it| is_known(it) && it.source >= source);
-        ClockBounds::upper_median(voters.map(|it| it.elapsed).collect())
+    let voters = all.clone().filter(is_known);
+    let middle_of = |source| {
+        let clocks =
+            Vec::from_iter(voters.clone().filter(|it| it.source >= source).map(|it| it.elapsed));
+        let faster = ClockBounds::ranked(clocks.clone(), clocks.len() / 2 + 1)?;
+        Some(Middle {
+            slower: ClockBounds::ranked(clocks.clone(), clocks.len().div_ceil(2))?,
+            faster,
+        })
     };
-    let voted =
-        [Source::Guess, Source::Own].into_iter().filter_map(median_of).reduce(ClockBounds::later);
+    // A copy is no second clock. It outvotes nothing later, and breaks no tie.
+    let middle = middle_of(Source::Guess).map(|of_all| match middle_of(Source::Own) {
+        Some(own) => Middle { faster: own.faster.later(of_all.faster), ..own },
+        None => of_all,
+    });
     // A node may have few neighbours, and most of them may have been paused with it. They would keep their
     // time for ever, so no vote may end before a time that another majority has already agreed on.
     let has_outrun = |it: &Estimate, voted: ClockBounds| {
         let reached = it.agreed.min(it.elapsed.earliest.at(heard.now));
         it.source == Source::Own && is_known(it) && reached - voted.latest.at(heard.now) > LEAP_MIN
     };
-    let voted = voted.map(|voted| {
+    let outrun = |voted| {
         let ahead = all.clone().filter(|it| has_outrun(it, voted));
         ahead.map(|it| it.elapsed).fold(voted, ClockBounds::later)
+    };
+    let accepted =
+        voters.clone().any(|it| it.leaps.epoch < newest.leaps.epoch).then_some(newest.elapsed);
+    ties.undecided = None;
+    let voted = middle.map(|Middle { slower, faster }| {
+        let middle = Middle { slower: outrun(slower), faster: outrun(faster) };
+        // In an undecided tie, each side keeps its time.
+        let both = ClockBounds { latest: middle.faster.latest, ..middle.slower };
+        ties.decide(middle, accepted, &before, heard).unwrap_or(if is_known(&before) {
+            both
+        } else {
+            middle.slower
+        })
     });
     let mut ours = match (voted, floor) {
         (Some(voted), _) if is_known(&before) => {
@@ -542,7 +565,12 @@ mod tests {
         let ours = Estimate { agreed: START, ..time(START, Source::Own) };
         for (agreed, disputed) in [(START, Duration::ZERO), (START.moved(-5000), PAUSE - SLACK)] {
             let theirs = Estimate { agreed, ..time(START + PAUSE, Source::Own) };
-            assert_eq!(vote(ours, &hear(START + PAUSE, &[Some(theirs)])).leaps.disputed, disputed);
+            assert_eq!(
+                vote(ours, &hear(START + PAUSE, &[Some(theirs)]), &mut Ties::default())
+                    .leaps
+                    .disputed,
+                disputed
+            );
         }
     }
 
@@ -566,7 +594,10 @@ mod tests {
         };
         for theirs in [false, true] {
             let heard = hear(START + PAUSE, &[Some(floor(START.moved(-100), theirs))]);
-            assert_eq!(vote(floor(START, true), &heard).was_synchronised, theirs);
+            assert_eq!(
+                vote(floor(START, true), &heard, &mut Ties::default()).was_synchronised,
+                theirs
+            );
         }
     }
 }

@@ -6,7 +6,7 @@ use kore_model::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{ClockBounds, ClockReading};
-use crate::{LEAP_MIN, Leaps, StopLength, TOLERANCE, TimeBounds};
+use crate::{LEAP_MIN, Leaps, TimeBounds};
 
 /// Wall clocks set cluster time only if a majority of them agrees this well.
 pub(crate) const AGREEMENT: Duration = Duration::from_millis(1500);
@@ -33,7 +33,7 @@ pub(crate) struct Estimate<T = ClockBounds> {
 pub(crate) enum Source {
     /// The wall clocks, because nobody has told a new node the time.
     Guess,
-    /// The time saved before a reboot. It is only a lower bound, and the stop is in doubt.
+    /// The time saved before a reboot. It is only a lower bound, so nothing is served by it.
     Floor,
     /// A peer, which may have been paused. So a copy is no second clock, and outvotes nothing later.
     Copy,
@@ -155,22 +155,6 @@ impl Heard {
     /// heartbeats leave their bounds too wide to show that they do.
     pub(crate) fn may_agree_on(&self, time: ClockBounds) -> bool {
         self.each_wall(true).filter(|it| it.distance(time) <= LEAP_MIN).count() >= self.majority()
-    }
-
-    /// What the wall clocks say of a stop in doubt. This only holds requests up, and expires nothing, so
-    /// the clocks that are heard will do.
-    pub(crate) fn stop_length(&self, floor: ClockReading) -> StopLength {
-        let walls = self.walls();
-        let min = self.majority_walls().unwrap_or(walls).earliest - floor;
-        // Clocks that show a time before the stop say nothing of its length.
-        StopLength {
-            min,
-            max: if floor - walls.latest > TOLERANCE {
-                Duration::MAX
-            } else {
-                walls.latest - floor
-            },
-        }
     }
 
     fn walls_shared_by(&self, count: usize, must_be_synchronised: bool) -> Option<ClockBounds> {

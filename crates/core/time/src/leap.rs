@@ -10,12 +10,13 @@ use crate::{
     GAP_MIN, LEAP_MIN, LateRows, Leaps, StopLength, TimeBasis, TimeBounds, TimeDoubt, millis, span,
 };
 
-/// Says that the log's time goes further than a replica has measured, or that a doubt has changed.
+/// Says that the log's time goes further than a replica has measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Leap {
     /// The entry's time. Unlike that in its header, it counts even if it is earlier than the log's.
     pub time: TimeBounds,
     pub(crate) leaps: Leaps,
+    /// Only old logs have one: see [`TimeDoubt`].
     pub(crate) stop: Option<StopLength>,
     /// How far `time` is past the log's time plus what a replica has measured since.
     pub unmeasured_ms: i64,
@@ -267,16 +268,20 @@ mod tests {
     const CONFIRMED: Version = Version(2);
     const UNCONFIRMED: Version = Version(4);
 
-    fn leap(keys: UnconfirmedKeys) -> (TimeBasis, Moves) {
-        let leap = Leap {
+    fn unmeasured(gap: Duration) -> Leap {
+        Leap {
             time: TimeBounds { earliest: NOW, latest: NOW },
             leaps: Leaps::default(),
             stop: None,
-            unmeasured_ms: LEAP_MS,
+            unmeasured_ms: millis(gap),
             stopped: Timestamp(0),
-            keys,
+            keys: UnconfirmedKeys::Moved,
             is_disputed: false,
-        };
+        }
+    }
+
+    fn leap(keys: UnconfirmedKeys) -> (TimeBasis, Moves) {
+        let leap = Leap { keys, ..unmeasured(span(LEAP_MS)) };
         let mut basis = TimeBasis::default();
         let moves = leap.apply(&mut basis, &mut Starts::new(CONFIRMED), UNCONFIRMED);
         (basis, moves)
@@ -288,6 +293,48 @@ mod tests {
         assert_eq!([CONFIRMED, UNCONFIRMED].map(|it| moves.of_row(it)), [0, LEAP_MS]);
         let latest = [CONFIRMED, UNCONFIRMED].map(|it| basis.latest_for(it, NOW));
         assert_eq!(latest, [NOW, NOW.moved(LEAP_MS)]);
+    }
+
+    const STOP: Duration = Duration::from_secs(60);
+    /// The last rows from before an old log's stop, and from its doubt.
+    const BEFORE: Version = Version(4);
+    const DURING: Version = Version(8);
+
+    /// The log of an earlier release, which has served while a [`STOP`] was in doubt.
+    fn log_in_doubt() -> (TimeBasis, Starts) {
+        let (mut basis, mut starts) = (TimeBasis::default(), Starts::new(BEFORE));
+        let stop = Some(StopLength { min: STOP, max: STOP });
+        Leap { stop, ..unmeasured(Duration::ZERO) }.apply(&mut basis, &mut starts, BEFORE);
+        (basis, starts)
+    }
+
+    #[test]
+    fn an_old_logs_stop_ages_only_the_rows_from_before_it() {
+        let ((mut basis, mut starts), added_to) = (log_in_doubt(), Version(DURING.0 + 1));
+        let latest = [BEFORE, DURING, added_to].map(|it| basis.latest_for(it, NOW));
+        assert_eq!(latest, [NOW + STOP, NOW, NOW + STOP]);
+        let leaps = Leaps { believed: STOP, ..Leaps::default() };
+        let moves = Leap { leaps, ..unmeasured(STOP) }.apply(&mut basis, &mut starts, added_to);
+        assert_eq!([BEFORE, DURING, added_to].map(|it| moves.of_row(it)), [0, millis(STOP), 0]);
+        assert!(basis.doubt.is_none());
+    }
+
+    #[test]
+    fn an_old_logs_second_stop_leaves_the_rows_of_its_first_doubt_late() {
+        let (mut basis, mut starts) = log_in_doubt();
+        let stop = Some(StopLength { min: 3 * STOP, max: 3 * STOP });
+        let second = Leap { stop, stopped: NOW + STOP, ..unmeasured(Duration::ZERO) };
+        second.apply(&mut basis, &mut starts, DURING);
+        assert_eq!(basis.latest_for(DURING, NOW), NOW + 2 * STOP);
+    }
+
+    /// The wall clocks showed only half of that time at first.
+    #[test]
+    fn a_pause_in_an_old_logs_doubt_does_not_pass_for_the_stop() {
+        let (mut basis, mut starts) = log_in_doubt();
+        let keys = UnconfirmedKeys::MovedPastStop(STOP / 2);
+        Leap { keys, ..unmeasured(STOP) }.apply(&mut basis, &mut starts, DURING);
+        assert_eq!(basis.latest_for(DURING, NOW), NOW + STOP / 2);
     }
 
     #[test]

@@ -5,9 +5,9 @@
 //! does not count, is a doubt: the key stays, and is not shown.**
 //!
 //! 1. The nodes vote among their monotonic clocks, which gives cluster time ([`ClusterClock`]). Each
-//!    move of it that no clock has measured goes into a sum ([`Leaps`]).
-//! 2. After all machines reboot, the stop is in doubt. It is believed if a majority of the wall clocks
-//!    is synchronised at both its ends, or if an operator accepts them.
+//!    move of it that no clock has measured goes into a sum ([`Leaps`]). A tie over 100 ms stops service.
+//! 2. After all machines reboot, no node has a time, and nothing is served, until the stop is believed:
+//!    a majority of the wall clocks is synchronised at both its ends, or an operator accepts them.
 //! 3. A quorum *checks* a leader's time after a batch arrives, and before the entry that applies it
 //!    is stamped ([`Checkers`]). So the stamp is right unless that whole quorum was paused.
 //! 4. The leader logs a [`Confirm`] once a majority of the nodes has agreed with those stamps.
@@ -32,6 +32,7 @@ mod logged;
 mod lone_clock;
 mod node_time;
 mod rival;
+mod ties;
 mod timekeeper;
 
 use std::time::Duration;
@@ -54,6 +55,8 @@ pub const LEAP_MIN: Duration = Duration::from_millis(100);
 /// Times that differ by more than this, beyond the error of their readings, differ by a pause and not by
 /// drift. They do not agree, and a vote that takes a node from one to the other makes up for that pause.
 const PAUSE_MIN: Duration = Duration::from_millis(10);
+/// Nodes slew at different instants, so they may differ by this much without being corrected.
+const SLACK: Duration = Duration::from_millis(3);
 /// A shorter gap in time is taken for no pause, and is worth no wait.
 const GAP_MIN: Duration = Duration::from_secs(1);
 /// The nodes of one majority learn within this time of each other that they agree.

@@ -6,7 +6,7 @@ use kore_model::{Instant, TimeOrigin, Timestamp};
 
 use crate::bounds::{ClockBounds, ClockReading};
 use crate::heartbeat::{Estimate, Source};
-use crate::{FollowerTime, HEARING_TIME, LEAP_MIN, Leaps, StopLength, TOLERANCE, TimeBounds};
+use crate::{FollowerTime, HEARING_TIME, LEAP_MIN, Leaps, TOLERANCE, TimeBounds};
 
 /// Nodes have saved the lead of their wall clocks by this long after a jump. If a stop came first, the
 /// jump would count as a part of it.
@@ -18,8 +18,8 @@ pub struct NodeTime {
     pub(crate) ours: Estimate,
     /// The vote of the wall clocks, which clients are likely to share even when it is wrong.
     pub(crate) walls: ClockBounds,
-    /// A stop of all machines that cluster time leaves out, because its length is in doubt.
-    pub(crate) stop: Option<StopLength>,
+    /// Whether this time has ceased to be known.
+    pub(crate) is_in_doubt: bool,
     /// Our elapsed time has had no leap since it was this.
     pub(crate) steady_since: Timestamp,
     /// It was this when it last made up for a pause.
@@ -43,7 +43,7 @@ impl NodeTime {
         Self {
             ours,
             walls,
-            stop: None,
+            is_in_doubt: false,
             steady_since: wall,
             woke: Timestamp::default(),
             is_apart: false,
@@ -62,20 +62,19 @@ impl NodeTime {
         self.ours.leaps
     }
 
-    /// Whether cluster time leaves out a stop of all machines.
+    /// Whether this time has ceased to be known. No request may be served by it, and no entry stamped.
     pub fn is_in_doubt(&self) -> bool {
-        self.stop.is_some()
+        self.is_in_doubt
     }
 
     /// Whether cluster time is known, and the wall clocks are near it.
     pub fn is_following(&self) -> bool {
-        self.stop.is_none() && self.ours.date().distance(self.walls) <= TOLERANCE
+        !self.is_in_doubt && self.ours.date().distance(self.walls) <= TOLERANCE
     }
 
     /// The time by which new request IDs are to be dated, so that no partition finds them too old.
     pub fn id_time(&self, now: Instant) -> Timestamp {
-        let stop = self.stop.map_or(Duration::ZERO, |stop| stop.min);
-        (self.at(now).earliest + stop).max(self.ours.leaps.until)
+        self.at(now).earliest.max(self.ours.leaps.until)
     }
 
     /// The latest time that a client's correct clock may show. The nodes' wall clocks count even
@@ -87,11 +86,8 @@ impl NodeTime {
     /// What a backup must keep, for a restored cluster to go on with this time.
     pub fn origin(&self, now: Instant) -> TimeOrigin {
         let Estimate { leaps, lead, was_synchronised, .. } = self.ours;
-        let behind = match self.stop {
-            Some(_) => TimeOrigin::IN_DOUBT,
-            None if was_synchronised || lead > TOLERANCE => lead,
-            None => TimeOrigin::UNSYNCHRONISED,
-        };
+        let behind =
+            if was_synchronised || lead > TOLERANCE { lead } else { TimeOrigin::UNSYNCHRONISED };
         let (epoch, reached) = (leaps.epoch, self.at(now).earliest);
         TimeOrigin { epoch, skipped: leaps.skipped(), leaps: leaps.sums(), reached, behind }
     }
@@ -107,17 +103,24 @@ impl NodeTime {
         }
     }
 
-    /// Whether our time may be behind because of a pause before `since`, by a follower's answer
+    /// Whether our time may be wrong because of a pause or a jump before `since`, by a follower's answer
     /// since then. Once heartbeats have been exchanged too, their vote stands, so a follower whose
     /// time is wrong holds nothing up for long.
-    pub fn may_lag(&self, theirs: Option<FollowerTime>, since: Instant, now: Instant) -> bool {
-        let objects =
-            |it: FollowerTime| self.is_behind(it, now) || it.is_in_doubt && !self.is_in_doubt();
+    pub fn may_be_wrong(&self, theirs: Option<FollowerTime>, since: Instant, now: Instant) -> bool {
+        let objects = |it: FollowerTime| {
+            self.is_behind(it, now)
+                || self.is_ahead(it, since)
+                || it.is_in_doubt && !self.is_in_doubt()
+        };
         self.heard_since < since && theirs.is_none_or(objects)
     }
 
     pub(crate) fn is_behind(&self, theirs: FollowerTime, now: Instant) -> bool {
         theirs.elapsed - self.ours.elapsed.latest.at(now) > LEAP_MIN
+    }
+
+    pub(crate) fn is_ahead(&self, theirs: FollowerTime, asked: Instant) -> bool {
+        self.ours.elapsed.earliest.at(asked) - theirs.elapsed > LEAP_MIN
     }
 
     /// Whether our wall clock has since been put forward or been found wrong, as after a suspension.

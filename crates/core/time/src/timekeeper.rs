@@ -12,7 +12,7 @@ use crate::bounds::{ClockBounds, ClockReading};
 use crate::leap::UnconfirmedKeys;
 use crate::{
     AGREEMENT_SPREAD, Checkers, Confirm, GAP_MIN, LEAP_MIN, Leap, Leaps, NodeTime, PAUSE_MIN,
-    Starts, StopLength, TimeBasis, TimeBounds, millis,
+    Starts, TimeBasis, TimeBounds, millis,
 };
 
 /// A busy log gets a [`Confirm`] this often.
@@ -26,8 +26,7 @@ const WAITING_MAX: usize = 8;
 #[derive(Debug)]
 pub struct Timekeeper {
     leaps: Leaps,
-    stop: Option<StopLength>,
-    /// The least that the wall clocks have shown of that stop.
+    /// An earlier release has left a stop in doubt in the log, and the wall clocks showed so much of it.
     least_stop: Option<Duration>,
     /// The slowest clock by which we may have begun a lifetime. It is `None` until a quorum has answered.
     clock: Option<ClockReading>,
@@ -43,11 +42,9 @@ pub struct Timekeeper {
 
 impl Timekeeper {
     pub fn new(basis: TimeBasis) -> Self {
-        let stop = basis.doubt.map(|doubt| doubt.stop);
         Self {
             leaps: basis.leaps(),
-            stop,
-            least_stop: stop.map(|it| it.shown().saturating_sub(basis.walls_ahead)),
+            least_stop: basis.doubt.map(|it| it.stop.shown().saturating_sub(basis.walls_ahead)),
             clock: None,
             steady_since: Timestamp::default(),
             answered: None,
@@ -61,6 +58,7 @@ impl Timekeeper {
         self.clock.is_some_and(|clock| self.date(node).earliest - clock <= LEAP_MIN)
             && self.steady_since == node.steady_since
             && !self.has_news(node)
+            && !node.is_in_doubt
     }
 
     /// The time by which to judge TTLs, and to stamp an entry that begins no lifetime.
@@ -69,7 +67,8 @@ impl Timekeeper {
     }
 
     /// The time for any entry. A follower passes our time even if that lacks a pause of up to
-    /// [`LEAP_MIN`], so lifetimes begin no earlier than by the follower's own.
+    /// [`LEAP_MIN`], so lifetimes begin no earlier than by the follower's own. And our clock may have
+    /// jumped since its answer, so they end at most that much sooner.
     pub fn stamp(
         &mut self,
         checkers: &Checkers,
@@ -78,7 +77,8 @@ impl Timekeeper {
     ) -> Option<TimeBounds> {
         self.clock = self.clock.min(Some(self.date(node).latest));
         let TimeBounds { earliest, latest } = self.time(node, now)?;
-        let checked = checkers.answered().moved(self.leaps.set_ms);
+        let checked = checkers.answered().map_or(latest, |it| it.moved(self.leaps.set_ms));
+        let earliest = earliest.min(checked + LEAP_MIN);
         Some(TimeBounds { earliest, latest: checked.clamp(latest, latest + LEAP_MIN) })
     }
 
@@ -100,7 +100,8 @@ impl Timekeeper {
     }
 
     /// Returns the command that must be logged before any other, if there is one. All our entries must
-    /// be applied, the last at `log_time`, and a quorum must have answered since we became unsettled.
+    /// be applied, the last at `log_time`, a quorum must have answered since we became unsettled, and
+    /// the node's time must not be in doubt.
     pub fn settle(
         &mut self,
         log_time: TimeBounds,
@@ -113,7 +114,7 @@ impl Timekeeper {
         let measured = self.measured(log_time, starts, checkers, node, now);
         let logged = log_time.latest.moved(-self.leaps.set_ms);
         let is_disputed = was_away(starts, node) && date.earliest - measured > PAUSE_MIN;
-        let is_in_doubt = self.stop.or(node.stop).is_some();
+        let is_in_doubt = self.least_stop.is_some();
         let is_unchallenged = !is_disputed && leaps.disputed == self.leaps.disputed && !is_in_doubt;
         let are_likely = |it: Starts| {
             let woken = || checkers.have_woken(it.unconfirmed_since().min(logged), node);
@@ -123,8 +124,7 @@ impl Timekeeper {
                 || (node.ours.was_synchronised || !is_in_doubt) && !woken().any(|it| it)
         };
         // A clock that ran throughout has ended the doubt, so the dates of that lack the stop.
-        let is_stop_measured = self.stop.is_some()
-            && node.stop.is_none()
+        let is_stop_measured = is_in_doubt
             && (leaps.believed, leaps.disputed) == (self.leaps.believed, self.leaps.disputed)
             && !is_disputed;
         let are_dates_likely =
@@ -135,33 +135,28 @@ impl Timekeeper {
         let leap = Leap {
             time: date.at(now),
             leaps,
-            stop: node.stop,
+            stop: None,
             unmeasured_ms,
             stopped: node.ours.stopped,
             keys: if starts.is_none() && log_time.latest == Timestamp(0) {
                 UnconfirmedKeys::Absent
             } else if are_dates_likely || is_brief {
                 UnconfirmedKeys::Delayed
-            } else if let (Some(known), None) = (self.least_stop, node.stop) {
+            } else if let Some(known) = self.least_stop {
                 UnconfirmedKeys::MovedPastStop(known)
             } else {
                 UnconfirmedKeys::Moved
             },
             is_disputed,
         };
-        // A new leader in a doubt may follow a second stop, though the clocks show none.
-        let may_follow_stop = self.clock.is_none() && node.stop.is_some();
         // A small gap is only the delay of an answer, unless a node has made up for a pause.
         let is_steady = |it: Starts| checkers.are_steady(it.unconfirmed_since(), node);
         let gap_max = if starts.is_some_and(is_steady) { LEAP_MIN } else { PAUSE_MIN };
-        let is_due =
-            has_news || may_follow_stop || starts.is_none() || date.earliest - measured > gap_max;
+        let is_due = has_news || starts.is_none() || date.earliest - measured > gap_max;
         (self.clock, self.waiting, self.newest) = (Some(date.latest), VecDeque::new(), None);
         self.steady_since = node.steady_since;
         is_due.then(|| {
-            (self.leaps, self.stop) = (leaps, node.stop);
-            self.least_stop =
-                node.stop.map(|it| it.shown().min(self.least_stop.unwrap_or(Duration::MAX)));
+            (self.leaps, self.least_stop) = (leaps, None);
             leap
         })
     }
@@ -224,14 +219,8 @@ impl Timekeeper {
     }
 
     fn has_news(&self, node: &NodeTime) -> bool {
-        let has_stop_changed = match (self.stop, node.stop) {
-            (Some(old), Some(new)) => {
-                old.min.abs_diff(new.min).max(old.max.abs_diff(new.max)) > GAP_MIN / 2
-            }
-            (old, new) => old != new,
-        };
         let leaps = Leaps { unlogged_ms: self.leaps.unlogged_ms, ..self.leaps(node) };
-        has_stop_changed || leaps != self.leaps
+        self.least_stop.is_some() || leaps != self.leaps
     }
 }
 

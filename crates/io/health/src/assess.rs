@@ -102,7 +102,9 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
             // Its own cause says all that there is to say.
         } else if replica.leader.is_none() && lacks_majority(&missing, &replica.voters) {
             causes.push(ProblemCause::NoMajority { missing });
-        } else if replica.leader.is_none() || (leads && !replica.serving) {
+        } else if replica.leader.is_none()
+            || (leads && !replica.serving && !status.clocks.state.is_in_doubt())
+        {
             causes.push(ProblemCause::NoLeader);
         } else if leads {
             let heard = replica.voters.iter().filter(|it| !status.silent_peers.contains(it));
@@ -426,6 +428,8 @@ impl<'a> StatusIndex<'a> {
                 causes.extend(self.lost_drops(leader));
             }
             _ if voters.iter().any(is_starting) => {}
+            // That node's own cause says why its leaders do not serve.
+            Some(_) if self.statuses[&self.leaders[&group]].clocks.state.is_in_doubt() => {}
             _ => causes.push(ProblemCause::NoLeader),
         }
         if voters.len() < VOTERS_MIN {

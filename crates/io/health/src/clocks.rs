@@ -9,8 +9,6 @@ use crate::ProblemCause;
 
 /// A node's own clock is mentioned once it is this far off, which NTP would never leave it.
 const OWN_ERROR_MAX_MS: u64 = 2000;
-/// A shorter stop in doubt leaves the dates as near to the clocks as they are while they follow them.
-const STOP_HARMLESS_MS: u64 = 10_000;
 const ACCEPT: &str = "`kore cluster accept-clocks`";
 
 /// Milliseconds ahead, shown as "5m ahead of" or "5m behind".
@@ -23,9 +21,6 @@ pub fn cause(node: NodeId, clocks: ClockStatus) -> Option<ProblemCause> {
         ClockState::Unknown => None,
         ClockState::Following => (own_ahead_ms.unsigned_abs() >= OWN_ERROR_MAX_MS)
             .then_some(ProblemCause::WrongClock { node, ahead_seconds: seconds(own_ahead_ms) }),
-        ClockState::Unconfirmed if median_ahead_ms.unsigned_abs() <= STOP_HARMLESS_MS => {
-            Some(ProblemCause::ShortStopInDoubt { node, seconds: seconds(median_ahead_ms) })
-        }
         _ => Some(ProblemCause::ClocksDisagree {
             node,
             state,
@@ -34,24 +29,32 @@ pub fn cause(node: NodeId, clocks: ClockStatus) -> Option<ProblemCause> {
     }
 }
 
-pub fn explain(f: &mut fmt::Formatter<'_>, state: ClockState) -> fmt::Result {
-    match state {
-        ClockState::Unconfirmed => write!(
+pub fn explain(
+    f: &mut fmt::Formatter<'_>,
+    node: NodeId,
+    state: ClockState,
+    ahead_seconds: i64,
+) -> fmt::Result {
+    let offset = ClockOffset(ahead_seconds.saturating_mul(1000));
+    if !state.is_in_doubt() {
+        return write!(
             f,
-            "Every machine has rebooted, or the cluster was restored. Most clocks are not known to have been synchronised before that.\n  \
-             Writes go on, but keys that may have expired in the stop wait, and events are dated too early.\n  \
-             To end that, check the clocks and see {ACCEPT}."
-        ),
-        ClockState::Behind => write!(
-            f,
-            "Every machine has rebooted, or the cluster was restored. Older keys with a TTL wait until the time is known.\n  \
-             Wait for NTP or correct the clocks, or if they are right, see {ACCEPT}."
-        ),
-        _ => write!(
-            f,
-            "They have jumped. Cluster time runs on without them, so nothing expires early.\n  \
+            "Node {node} finds most wall clocks {offset} cluster time.\n  \
+             They have jumped. Cluster time runs on without them, so nothing expires early.\n  \
              Correct the clocks, or if they are right, see {ACCEPT}."
-        ),
+        );
+    }
+    writeln!(
+        f,
+        "Node {node} does not know the time, so it serves nothing.\n  \
+         All machines have stopped, the cluster was restored, or the nodes' times differ and no majority decides.\n  \
+         Most wall clocks are {offset} its last known time. Start any nodes that are down."
+    )?;
+    match state {
+        ClockState::Behind => {
+            write!(f, "  Wait for NTP or correct the clocks, or if they are right, run {ACCEPT}.")
+        }
+        _ => write!(f, "  Check the machines' clocks, and then run {ACCEPT}."),
     }
 }
 

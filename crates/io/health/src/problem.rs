@@ -124,16 +124,11 @@ pub enum ProblemCause {
     TierAwaitsNodes {
         nodes: Vec<NodeId>,
     },
-    /// Most of the wall clocks that the node hears are far from cluster time.
+    /// Most of the wall clocks that the node hears are far from cluster time, or it does not know that time.
     ClocksDisagree {
         node: NodeId,
         state: ClockState,
         ahead_seconds: i64,
-    },
-    /// Every machine has rebooted, and the wall clocks say that it took seconds, but are not believed.
-    ShortStopInDoubt {
-        node: NodeId,
-        seconds: i64,
     },
     /// The node's own wall clock is off, and is outvoted.
     WrongClock {
@@ -201,7 +196,6 @@ impl Problem {
         !matches!(
             self.cause,
             ProblemCause::KeysInDoubt
-                | ProblemCause::ShortStopInDoubt { .. }
                 | ProblemCause::LostDrop { .. }
                 | ProblemCause::StreamFull { .. }
                 | ProblemCause::UncountedEvents { .. }
@@ -395,13 +389,7 @@ impl Display for Problem {
                 write!(f, "Writes go on until its disk limit. Reads of old events may wait.")
             }
             ProblemCause::ClocksDisagree { node, state, ahead_seconds } => {
-                let offset = ClockOffset(ahead_seconds.saturating_mul(1000));
-                write!(f, "Node {node} finds most wall clocks {offset} cluster time.\n  ")?;
-                clocks::explain(f, *state)
-            }
-            ProblemCause::ShortStopInDoubt { node, seconds } => {
-                write!(f, "Node {node} doubts a stop of about {seconds}s, by the clocks.\n  ")?;
-                clocks::explain(f, ClockState::Unconfirmed)
+                clocks::explain(f, *node, *state, *ahead_seconds)
             }
             ProblemCause::WrongClock { node, ahead_seconds } => {
                 let offset = ClockOffset(ahead_seconds.saturating_mul(1000));

@@ -10,7 +10,7 @@ pub struct Features {
     /// Add timers, a change stream, scans and inspections to the workload
     #[arg(long)]
     pub timers: bool,
-    /// Set the first timers while a stop is in doubt
+    /// Begin the timers with a long stop of most machines, which NTP does not end at once
     #[arg(long, requires = "timers")]
     pub doubt: bool,
     /// Add a compacted stream

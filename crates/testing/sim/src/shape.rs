@@ -108,7 +108,7 @@ impl Shape {
             migrates_partitions: false,
             wrong_clock: false,
             clock_jumps: false,
-            ntp: Ntp::Absent,
+            ntp: Ntp::Everywhere,
             paused_max: 0,
             has_identity_faults: false,
             churns: false,
@@ -206,10 +206,11 @@ impl Shape {
 
     /// Whether all clocks are always right, and say that they are synchronised.
     pub(crate) fn has_perfect_clocks(&self) -> bool {
-        self.ntp == Ntp::Everywhere
-            && !self.wrong_clock
-            && !self.clock_jumps
-            && self.paused_max == 0
+        self.ntp == Ntp::Everywhere && self.has_right_clocks()
+    }
+
+    pub(crate) fn has_right_clocks(&self) -> bool {
+        !self.wrong_clock && !self.clock_jumps && self.paused_max == 0
     }
 
     pub(crate) fn rack(&self, host: HostId) -> String {

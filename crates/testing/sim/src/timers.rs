@@ -57,7 +57,7 @@ impl Timers {
         }
     }
 
-    /// Most machines are off for so long that they doubt the stop, and timers are set in that doubt.
+    /// Most machines are off for so long that they doubt the stop, and callers try to set timers in that doubt.
     /// It ends when they hear the nodes that ran on, or at an operator's word if none did.
     pub fn run_through_a_doubt(&mut self, world: &mut World) -> Judgement {
         self.run_for(2 * SECOND, world)?;
@@ -147,18 +147,16 @@ impl Timers {
 }
 
 /// How far the timer that this change sets may be moved. Only one whose date may lack a stop or a pause
-/// may be: it was set while a stop was in doubt, or more than a minority of the machines came back just
-/// before it was set, or since. All stops and pauses so far are together no longer than the result.
-/// With perfect clocks, only the first of those moves one.
+/// may be: more than a minority of the machines came back just before it was set, or since.
+/// All stops and pauses so far are together no longer than the result.
+/// With perfect clocks, none is moved.
 fn leap_max(world: &World, partition: PartitionId, offset: Offset) -> Duration {
     let of = (world.cluster.map().catalog.streams[STREAM].id, partition);
-    let published = world.changes.published_at[&of][offset.0 as usize];
     let logged = world.changes.events(of)[offset.0 as usize].0 - wall_clock(Time::ZERO);
     let last_gap = world.cluster.last_gap;
-    let is_behind = !world.history.lags.in_doubt(logged..=published).is_zero();
     let may_lack_gap =
         logged <= last_gap + REJOINING && !world.cluster.shape().has_perfect_clocks();
-    if is_behind || may_lack_gap { last_gap } else { Duration::ZERO }
+    if may_lack_gap { last_gap } else { Duration::ZERO }
 }
 
 /// All that any replica has published.

@@ -49,11 +49,7 @@ impl Contents {
 
     fn check_timers(&self, shell: &Shell) -> Result<()> {
         let changes = || shell.read(&format!("stream fetch {TIMER_CHANGES}"));
-        until("every timer has fired", || {
-            // After a long stop, a key may wait until an operator has confirmed the clocks.
-            shell.accept_clocks()?;
-            Ok(changes()?.len() >= 2 * self.timers.len())
-        })?;
+        until("every timer has fired", || Ok(changes()?.len() >= 2 * self.timers.len()))?;
         let changes = changes()?;
         for timer in &self.timers {
             let own = changes.iter().filter(|event| event["key"] == **timer);

@@ -57,6 +57,9 @@ pub struct Recipe {
     /// Write only a brief history, on one node that has a continuous backup and a standby
     #[arg(long)]
     standby: bool,
+    /// Write only one node that serves while a stop is in doubt. This needs cluster version 7 or less
+    #[arg(long)]
+    in_doubt: bool,
     /// Secure the cluster
     #[arg(long, requires = "brief")]
     secure: bool,
@@ -81,6 +84,11 @@ impl Recipe {
             let mut options = Options { env: vec![], fsync_delay: None, ..self.options()? };
             options.hosts.truncate(1);
             return crate::NearLimits::write(options, &self.archive);
+        }
+        if self.in_doubt {
+            let mut options = Options { fsync_delay: None, ..self.options()? };
+            options.hosts.truncate(1);
+            return crate::InDoubt::write(options, &self.archive);
         }
         if self.standby {
             let options = Options { env: vec![], fsync_delay: None, ..self.options()? };
@@ -128,6 +136,8 @@ impl Recipe {
             fsync_delay: Some(Duration::from_millis(30)),
             flags: small.into_iter().chain(self.flag.clone()).collect(),
             env: clock_behind(2)?,
+            // The first releases lack that flag.
+            trusts_clock: false,
             ..Options::new(self.founder.as_ref().unwrap_or(&self.binary))
         })
     }
@@ -186,7 +196,7 @@ impl History {
         if is_upgrade {
             until("it is upgraded", || Ok(self.shell.try_run("cluster upgrade --yes")?.code == 0))?;
         }
-        until("the clocks are accepted", || self.shell.accept_clocks())?;
+        self.shell.accept_clocks()?;
         self.await_health()
     }
 

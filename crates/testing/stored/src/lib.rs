@@ -9,6 +9,7 @@
 mod brief;
 mod contents;
 mod history;
+mod in_doubt;
 mod kafka;
 mod near_limits;
 mod report;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use self::brief::Brief;
 pub use self::contents::Contents;
 pub use self::history::Recipe;
+pub use self::in_doubt::InDoubt;
 pub use self::near_limits::NearLimits;
 pub use self::shell::Shell;
 pub use self::standby::StoredStandby;

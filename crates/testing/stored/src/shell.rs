@@ -38,6 +38,12 @@ pub struct Printed {
 /// A command that is killed when this is dropped.
 pub(crate) struct BackgroundCommand(Child);
 
+impl BackgroundCommand {
+    pub(crate) fn succeeds(mut self) -> Result<bool> {
+        Ok(self.0.wait()?.success())
+    }
+}
+
 impl Drop for BackgroundCommand {
     fn drop(&mut self) {
         _ = self.0.kill().and_then(|()| self.0.wait());
@@ -107,12 +113,10 @@ impl Shell {
         self.try_run(line)?.success(line)
     }
 
-    /// Repeats a command for as long as it is not attempted. After a long stop, a read may be refused
-    /// until an operator has confirmed the clocks, so this does that in between.
+    /// Repeats a command for as long as it is not attempted.
     pub fn insist(&self, line: &str) -> Result<Printed> {
         let (began, mut printed) = (Instant::now(), self.try_run(line)?);
         while printed.code == NOT_ATTEMPTED && began.elapsed() < TIMEOUT {
-            self.accept_clocks()?;
             printed = self.try_run(line)?;
         }
         Ok(printed)
@@ -130,8 +134,10 @@ impl Shell {
         if printed.code == USAGE { Ok(()) } else { printed.success(&line).map(drop) }
     }
 
-    pub fn accept_clocks(&self) -> Result<bool> {
-        Ok(self.try_run("cluster accept-clocks --yes")?.code == 0)
+    pub fn accept_clocks(&self) -> Result<()> {
+        until("the clocks are accepted", || {
+            Ok(self.try_run("cluster accept-clocks --yes")?.code == 0)
+        })
     }
 }
 

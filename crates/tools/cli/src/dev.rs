@@ -6,12 +6,14 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use kore_client::Client;
 use kore_local::{Cluster, Options};
 use kore_model::limits;
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
+use crate::cluster::clocks::accept_if_in_doubt;
 use crate::discovery;
 use crate::failure::{Failure, Kind};
 use crate::output::{Output, columns, count, note, or_dash};
@@ -75,7 +77,6 @@ impl Args {
             partitions,
             raft_groups,
             dir: self.dir,
-            flags: vec!["--trust-clock".into()],
             ..Options::new(std::env::current_exe()?)
         };
         let mut cluster = Cluster::prepare(options)?;
@@ -87,6 +88,7 @@ impl Args {
         (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
         cluster.init()?;
         wait_ready(&mut cluster)?;
+        accept_if_in_doubt(&Client::connect(cluster.addresses()).await?).await;
         // Signals are caught only from here on, so that Ctrl-C can end a start that hangs.
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

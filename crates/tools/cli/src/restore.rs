@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kore_backup::{Manifest, Regrouping, Repository, Restore, claim_tier, mark_restored};
-use kore_control::{ClusterMap, ClusterVersion};
+use kore_control::ClusterMap;
 use kore_model::NodeId;
 use kore_objects::IfMissing;
 use kore_objects::object_store::ObjectStore;
@@ -95,12 +95,11 @@ impl Args {
             "A restore does not fence the original cluster. Stop that first, or both take writes.",
         );
         note(advice);
-        if manifest.cluster_version < ClusterVersion::SYNCHRONISED_CLOCKS {
-            note(
-                "The time since this backup is in doubt, even with NTP. Before clients write, check \
-                 the clocks and see `kore cluster accept-clocks`, or their events are dated early.",
-            );
-        }
+        note(
+            "The nodes serve nothing until they know how long ago this backup was taken. NTP tells them, \
+             if the original had it too. If `kore cluster status` says that they do not know the time, \
+             check the clocks and run `kore cluster accept-clocks`.",
+        );
         Ok(())
     }
 }

@@ -406,6 +406,7 @@ impl Cluster {
         // A cluster that is resumed or restored keeps its own partitions.
         let is_founded = (0..self.nodes()).any(|it| self.data_dir(it).join("checkpoints").exists());
         command.args(self.options.common_flags(is_founded));
+        command.args(self.options.trusts_clock.then_some("--trust-clock"));
         command.args(self.options.own_flags.get(node).into_iter().flatten());
         command
     }

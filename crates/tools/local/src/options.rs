@@ -45,6 +45,8 @@ pub struct Options {
     pub http_port: Option<u16>,
     /// Turns security on. See [`crate::Cluster::ca_file`] and [`crate::Cluster::root_token_file`].
     pub secure: bool,
+    /// Gives the nodes `--trust-clock`, so that they need no operator after a reboot or a restore.
+    pub trusts_clock: bool,
     /// How long to wait for nodes to get ready.
     pub timeout: Duration,
 }
@@ -89,6 +91,7 @@ impl Options {
             reserves_http: false,
             http_port: None,
             secure: false,
+            trusts_clock: true,
             timeout: Duration::from_secs(120),
         }
     }

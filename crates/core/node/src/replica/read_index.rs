@@ -220,7 +220,7 @@ impl RaftGroup {
         LogIndex(self.raft.raft_log.committed)
     }
 
-    /// Counts an acknowledgement, unless our time may be behind the follower's. The round is then
+    /// Counts an acknowledgement, unless our time differs from the follower's. The round is then
     /// repeated until heartbeats have told us the time.
     pub(super) fn note_read_index_ack(
         &mut self,
@@ -233,7 +233,7 @@ impl RaftGroup {
         let round = state.open.iter().find(|it| it.number == request.round);
         let Some(&round) = round.filter(|_| request.term == state.request.term) else { return };
         let (clocks, began, now) = (self.checked_time(cx), round.began, cx.now.instant);
-        if clocks.is_some_and(|it| it.may_lag(time, began, now))
+        if clocks.is_some_and(|it| it.may_be_wrong(time, began, now))
             || clocks.is_some_and(|it| self.checkers.must_await(time, it, began))
         {
             return;
@@ -248,7 +248,7 @@ impl RaftGroup {
             _ => return,
         }
         if let Some(clocks) = clocks {
-            self.checkers.note_answer(follower, time, clocks, now);
+            self.checkers.note_answer(follower, time, clocks, began, now);
         }
     }
 

@@ -402,7 +402,8 @@ impl LeaderState {
             }
             match action {
                 TxnAction::Propose(command) => {
-                    let (command, round) = self.time.schedule(command, partition, &mut self.rounds);
+                    let (command, round) =
+                        self.time.schedule(command, partition, &mut self.rounds, cx.now.instant);
                     self.entries.push(&command, round, self.rounds.confirmed(), cx.now.instant);
                 }
                 action => {

@@ -44,7 +44,7 @@ impl PartitionReplica {
         deadline: Instant,
         cx: &mut Context,
     ) {
-        let is_open = self.is_open();
+        let is_open = self.is_open(cx);
         if deadline <= cx.now.instant || is_open && self.has_foreign_map(cx) {
             cx.refuse(caller, BUSY);
         } else if let JobBody::FollowerPage(table, scan) = body {
@@ -64,7 +64,7 @@ impl PartitionReplica {
     /// Handles the message if we lead. Otherwise relays it to the leader, or holds it until there is one.
     #[inline]
     pub fn admit_message(&mut self, txn: TxnMessage, cx: &mut Context) {
-        let is_open = self.is_open();
+        let is_open = self.is_open(cx);
         let is_foreign = txn.reservation > 0
             && !self.applier.partition.reservations().has_version(txn.reservation);
         if is_open && (is_foreign || self.has_foreign_map(cx)) {
@@ -84,8 +84,11 @@ impl PartitionReplica {
     }
 
     /// Whether we lead, and take new work.
-    fn is_open(&self) -> bool {
-        self.leadership.state.is_some() && self.raft.is_leader() && self.raft.transferee().is_none()
+    fn is_open(&self, cx: &Context) -> bool {
+        self.leadership.state.is_some()
+            && cx.state.known_time().is_some()
+            && self.raft.is_leader()
+            && self.raft.transferee().is_none()
     }
 
     #[cold]
@@ -251,7 +254,7 @@ impl PartitionReplica {
     /// client that heard "busy" would go on shedding calls after the wait has ended.
     /// One that heard "unavailable" would spend its retry budget, and give up long before its deadline.
     fn refusal_of_held(&self, cx: &Context) -> NotAttempted {
-        match cx.state.clock {
+        match cx.state.known_time() {
             Some(_) => BUSY,
             None => NotAttempted::not_leader(self.id(), None),
         }
@@ -294,7 +297,7 @@ impl PartitionReplica {
                 Some(Box::new(LeaderState::new(term, &self.applier.partition, cx)));
         }
         let is_led = self.raft.leader().is_some() && !self.raft.is_leader();
-        if !self.leadership.held.is_empty() && (is_led || self.is_open()) {
+        if !self.leadership.held.is_empty() && (is_led || self.is_open(cx)) {
             for (_, input) in std::mem::take(&mut self.leadership.held) {
                 match input {
                     LeaderInput::Job { caller, body, deadline } => {

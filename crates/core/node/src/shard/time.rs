@@ -11,12 +11,12 @@ use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
 use kore_commit::{Message, TxnAction};
-use kore_model::RaftGroupId;
+use kore_model::{Instant, RaftGroupId};
 use kore_partition::{
     ApplyPosition, Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, Unordered, Vote,
     rare,
 };
-use kore_time::{LoggedTime, NodeTime, Timekeeper};
+use kore_time::{LEAP_MIN, LoggedTime, NodeTime, Timekeeper};
 use smallvec::SmallVec;
 
 use super::rounds::Rounds;
@@ -37,6 +37,8 @@ pub(super) struct LeaderTime {
     /// The latest round that any command has waited for, and that a remote Decide has.
     last_round: u64,
     last_remote_round: u64,
+    /// When a round last ended.
+    checked: Instant,
     /// The round that the keeper waits for.
     settling: Option<u64>,
     is_new: bool,
@@ -58,6 +60,7 @@ impl LeaderTime {
             begun: HashMap::new(),
             last_round: 0,
             last_remote_round: 0,
+            checked: Instant::default(),
             settling: None,
             is_new: true,
             leap: None,
@@ -99,6 +102,7 @@ impl LeaderTime {
         mut command: PartitionCommand,
         partition: &Partition,
         rounds: &mut Rounds,
+        now: Instant,
     ) -> (PartitionCommand, u64) {
         let round = match command {
             PartitionCommand::Prepare { attempt, priority, sub_batch } => {
@@ -133,6 +137,8 @@ impl LeaderTime {
             // An earlier leader's Prepare is covered by the round with which our term began.
             PartitionCommand::Resolve { attempt, .. }
             | PartitionCommand::TtlResolve { attempt, .. } => self.unchecked.remove(&attempt),
+            // An entry's time goes little further than the last round has checked.
+            _ if now - self.checked > LEAP_MIN / 2 => Some(rounds.want()),
             // These apply only batches that were checked before they were logged. They overtake nothing.
             _ => Some(self.last_round),
         };
@@ -183,7 +189,7 @@ impl LeaderTime {
         cx: &mut Context,
     ) {
         let is_applied = self.leap.is_none() && raft.applied_index() == raft.log_end().index;
-        if self.keeper.is_settled(node_time(cx)) {
+        if self.keeper.is_settled(node_time(cx)) || node_time(cx).is_in_doubt() {
             self.settling = None;
         } else if self.settling.is_none() && is_applied {
             self.settling = Some(rounds.want());
@@ -194,8 +200,11 @@ impl LeaderTime {
         let before = rounds.confirmed();
         rounds.advance(raft, cx);
         let confirmed = rounds.confirmed();
-        if confirmed > before && !self.unchecked.is_empty() {
-            self.unchecked.retain(|_, round| *round > confirmed);
+        if confirmed > before {
+            self.checked = cx.now.instant;
+            if !self.unchecked.is_empty() {
+                self.unchecked.retain(|_, round| *round > confirmed);
+            }
         }
         if self.settling.is_some_and(|round| round <= confirmed && is_applied) {
             let (log_time, starts) = (partition.time_bounds(), partition.starts());
@@ -227,8 +236,7 @@ impl LeaderTime {
 
     /// Returns a Confirm that is due. None is until our node knows all that the log does of the time.
     pub fn confirm(&mut self, partition: &Partition, cx: &mut Context) -> Option<PartitionCommand> {
-        let logged = LoggedTime::new(&partition.time_basis()?, partition.time());
-        if logged.is_ahead_of(node_time(cx), cx.now.instant) {
+        if let Some(logged) = LoggedTime::unknown_to(node_time(cx), &partition.time_basis()?) {
             cx.send_local(WorkerId::SYSTEM, LocalMessage::LoggedTime(logged));
             return None;
         }
@@ -238,9 +246,6 @@ impl LeaderTime {
 
     /// The time for the next entry, unless that must wait.
     pub fn stamp(&mut self, raft: &RaftGroup, cx: &Context) -> Option<TimeBounds> {
-        if node_time(cx).is_in_doubt() {
-            rare!("a leader stamped an entry while a stop was in doubt");
-        }
         self.keeper.stamp(raft.checkers(), node_time(cx), cx.now.instant)
     }
 

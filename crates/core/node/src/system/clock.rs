@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Instant, LeapSums};
-use kore_partition::rare;
 use kore_time::legacy::SavedTime;
 use kore_time::{ClockReport, ClusterClock, Heard, Leaps, LoggedTime, SavedClock, SavedCompanions};
 
@@ -27,7 +26,7 @@ pub(super) struct NodeClock {
     companions: SavedCompanions,
     /// When an operator asked us to accept the wall clocks, and whether after a pause of all machines.
     accept_asked: Option<(Instant, bool)>,
-    has_had_time: bool,
+    has_time: bool,
     status_reports: Interval,
     time_reports: Interval,
     /// The leaps in the last report. New ones are reported at once, for a backup to keep.
@@ -82,8 +81,8 @@ impl NodeClock {
         self.clock.report(cx.now.wall, cx.now.is_synchronised, cx.now.instant)
     }
 
-    pub fn follow_log(&mut self, logged: LoggedTime, cx: &Context) {
-        self.clock.follow_log(logged, cx.now.instant);
+    pub fn follow_log(&mut self, logged: LoggedTime) {
+        self.clock.follow_log(logged);
     }
 
     pub fn ask_to_accept(&mut self, after_pause: bool, cx: &Context) {
@@ -108,21 +107,18 @@ impl NodeClock {
         // node's clock alone.
         let usable = heard.as_ref().filter(|_| !partitions.is_empty());
         if let Some(time) = usable.and_then(|heard| self.clock.update(heard, may_begin)) {
-            if time.is_in_doubt() {
-                rare!("the length of a stop was in doubt");
-            }
             if self.clock.has_outdated(self.saved.as_ref()) {
                 self.save(cx);
             }
             announce(LocalMessage::Clock(time.into()), cx);
         }
-        // The node may serve as soon as it has a time, and must not look healthy if that is in doubt.
-        let is_first = !self.has_had_time && cx.state.clock.is_some();
-        self.has_had_time |= is_first;
-        if self.status_reports.is_due(now, REPORT_PERIOD) || is_first {
+        // The status must say at once whether the node serves.
+        let known = cx.state.known_time().copied();
+        let has_changed = std::mem::replace(&mut self.has_time, known.is_some()) != known.is_some();
+        if self.status_reports.is_due(now, REPORT_PERIOD) || has_changed {
             cx.effects.push(Effect::Clocks(self.clock.status(heard.as_ref())));
         }
-        if let Some(time) = cx.state.clock
+        if let Some(time) = known
             && (self.time_reports.is_due(now, REPORT_PERIOD) || self.reported != time.leaps())
         {
             self.reported = time.leaps();

@@ -345,7 +345,7 @@ impl SystemWorker {
                     self.proven[shard.0 - 1] = Some(map_version)
                 }
                 LocalMessage::ProbationEnded(groups) => self.note_probation_ended(&groups),
-                LocalMessage::LoggedTime(logged) => self.clock.follow_log(logged, cx),
+                LocalMessage::LoggedTime(logged) => self.clock.follow_log(logged),
                 LocalMessage::CheckMap => self.map_check.ask_for_shards(cx),
                 LocalMessage::TrustApplied => self.trust.note_shard_done(),
                 LocalMessage::NoRoomFor(partition, until) => {

@@ -49,6 +49,10 @@ impl World {
                     }
                     self.run_a_while(15_000)?;
                 }
+                if self.machines[0].ntp == Ntp::Absent && self.rng.random() {
+                    self.heal()?;
+                    self.end_a_doubt()?;
+                }
                 return Ok(());
             }
             Faults::Any | Faults::AnyWithLies => {

@@ -114,13 +114,15 @@ impl Machine {
         self.peers[from] = Some((now, report.read(now, Duration::ZERO, now)));
     }
 
-    pub fn update(&mut self, now: Duration) {
-        let instant = self.instant();
+    fn heard(&self, now: Duration) -> Option<Heard> {
+        let (instant, wall) = (self.instant(), (self.wall(now), self.is_synchronised()));
         let recent = self.peers.iter().flatten().filter(|(read, _)| instant - *read < PEER_TIMEOUT);
         let peers = Vec::from_iter(recent.map(|&(_, clock)| clock));
-        if !peers.is_empty() {
-            let wall = (self.wall(now), self.is_synchronised());
-            let heard = Heard { now: instant, wall, peers, voters: 3, nodes: 3 };
+        (!peers.is_empty()).then_some(Heard { now: instant, wall, peers, voters: 3, nodes: 3 })
+    }
+
+    pub fn update(&mut self, now: Duration) {
+        if let Some(heard) = self.heard(now) {
             self.time = self.clock.update(&heard, || self.is_founder).or(self.time);
             if self.clock.has_outdated(self.saved.as_ref()) {
                 self.save();
@@ -129,9 +131,16 @@ impl Machine {
     }
 
     pub fn follow_log(&mut self, logged: LoggedTime) {
-        if self.time.is_some_and(|node| logged.is_ahead_of(&node, self.instant())) {
-            self.clock.follow_log(logged, self.instant());
-        }
+        self.clock.follow_log(logged);
+    }
+
+    pub fn knows_time(&self) -> bool {
+        self.time.is_some_and(|it| !it.is_in_doubt())
+    }
+
+    /// An operator has checked the wall clocks.
+    pub fn accept_clocks(&mut self, after_pause: bool, now: Duration) {
+        self.clock.accept(self.heard(now), after_pause, Instant(0), self.instant());
     }
 
     fn save(&mut self) {

@@ -16,14 +16,14 @@ fn runs() -> u64 {
 }
 
 /// Each seed that breaks a promise, with the promise and what had happened.
-fn failures(faults: Faults, bug: Option<Bug>) -> impl Iterator<Item = String> {
-    (0..runs()).filter_map(move |seed| {
+fn failures(runs: u64, faults: Faults, bug: Option<Bug>) -> impl Iterator<Item = String> {
+    (0..runs).filter_map(move |seed| {
         World::new(seed, bug).run(faults).err().map(|why| format!("seed {seed}: {why}"))
     })
 }
 
 fn assert_holds(faults: Faults) {
-    let all: Vec<_> = failures(faults, None).collect();
+    let all: Vec<_> = failures(runs(), faults, None).collect();
     assert!(all.is_empty(), "{} runs failed:\n{}", all.len(), all[..all.len().min(8)].join("\n"));
 }
 
@@ -57,6 +57,9 @@ fn the_model_catches_each_planted_bug() {
         (Bug::ShowsDoubtfulKeys, Faults::Stops, "a key was shown late"),
         (Bug::TrustsEveryClock, Faults::Any, "a key ended early"),
     ] {
-        assert!(failures(faults, Some(bug)).any(|why| why.contains(promise)), "{bug:?} passed");
+        assert!(
+            failures(4000, faults, Some(bug)).any(|why| why.contains(promise)),
+            "{bug:?} passed"
+        );
     }
 }

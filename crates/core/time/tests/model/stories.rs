@@ -36,7 +36,8 @@ fn a_stop_that_only_a_log_remembers_is_taken_over_by_its_node() {
         over_stops: Duration::from_millis(700),
         ..TimeBasis::default()
     };
-    machines[0].follow_log(LoggedTime::new(&basis, Default::default()));
+    let logged = LoggedTime::unknown_to(&machines[0].time.unwrap(), &basis);
+    machines[0].follow_log(logged.unwrap());
     exchange(&mut machines);
     let leaps = machines.map(|it| it.time.unwrap().leaps());
     assert_eq!(leaps.map(|it| (it.epoch(), it.total_ms())), [(1, 700); 2]);

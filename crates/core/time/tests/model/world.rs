@@ -130,13 +130,25 @@ impl World {
 
     fn finish(mut self) -> Verdict {
         self.heal()?;
+        let is_exact = matches!(self.faults, Faults::OfAMinority | Faults::Stops);
+        let needs_nobody = is_exact && self.machines[0].ntp == Ntp::Honest;
+        let is_known = self.machines.iter().all(Machine::knows_time);
+        self.require(is_known || !needs_nobody, || "a doubt never ended".into())?;
+        self.end_a_doubt()?;
         self.load = 0;
         self.run_for(Duration::from_millis(LIFETIME_MAX_MS) + CALM)?;
         // Only a pause that the majority did not see can set the time back, and so keep them longer.
-        let is_exact = matches!(self.faults, Faults::OfAMinority | Faults::Stops);
-        self.require(self.lifetimes.is_empty() || !is_exact, || "a lifetime never ended".into())?;
-        let needs_nobody = is_exact && self.machines[0].ntp == Ntp::Honest;
-        self.require(self.basis.doubt.is_none() || !needs_nobody, || "a doubt never ended".into())
+        self.require(self.lifetimes.is_empty() || !is_exact, || "a lifetime never ended".into())
+    }
+
+    /// The operator's part, once every fault is over.
+    pub fn end_a_doubt(&mut self) -> Verdict {
+        let Some(machine) = self.machines.iter_mut().find(|it| !it.knows_time()) else {
+            return Ok(());
+        };
+        machine.accept_clocks(self.faults != Faults::Stops, self.now);
+        self.note("the clocks are accepted".into());
+        self.run_for(Duration::from_secs(1))
     }
 
     pub fn note(&mut self, what: String) {
@@ -207,7 +219,11 @@ impl World {
         let machine = &mut self.machines[leader.machine];
         let (node, now) = (machine.time.expect("a leader knows the time"), machine.instant());
         let is_settled = leader.keeper.is_settled(&node);
-        if leader.round.is_none() && (!is_settled || self.rng.random_ratio(self.load, 100)) {
+        // A sweep needs a round too, since a stamp goes little further than the last.
+        let is_due = self.lifetimes.iter().any(|it| it.expires <= node.at(now).earliest);
+        if leader.round.is_none()
+            && (!is_settled || is_due || self.rng.random_ratio(self.load, 100))
+        {
             machine.checkers.begin_round(!std::mem::replace(&mut leader.has_had_round, true));
             (leader.round, leader.is_settling) =
                 (Some((now, self.now, self.measured)), !is_settled);
@@ -221,8 +237,10 @@ impl World {
                 leader.keeper.stamp(&self.machines[leader.machine].checkers, &node, now)
             {
                 self.read(time.earliest, asked)?;
-                self.put(time, asked, measured);
-            } else if leader.is_settling {
+                if !is_due || self.rng.random_ratio(self.load, 100) {
+                    self.put(time, asked, measured);
+                }
+            } else if leader.is_settling && !node.is_in_doubt() {
                 let checkers = &self.machines[leader.machine].checkers;
                 let leap = leader.keeper.settle(self.time, self.starts, checkers, &node, now);
                 leap.into_iter().for_each(|leap| self.leap(leap));
@@ -256,11 +274,11 @@ impl World {
         let machine = &mut self.machines[leader];
         let (now, wall) = (machine.instant(), (machine.wall(self.now), machine.is_synchronised()));
         machine.checkers.note_log_age(age, now);
-        let counts = !node.may_lag(theirs, began, now)
+        let counts = !node.may_be_wrong(theirs, began, now)
             && !node.may_have_woken(began, wall, now)
             && !machine.checkers.must_await(theirs, node, began);
         if counts {
-            machine.checkers.note_answer(NodeId(from as u32), theirs, node, now);
+            machine.checkers.note_answer(NodeId(from as u32), theirs, node, began, now);
             machine.checkers.end_round();
         }
         counts

@@ -97,7 +97,6 @@ impl Lab {
         // However busy the machine. Gets that go straight to a node are still confirmed by leaders.
         options.flags.push("--fast-gets=on".into());
         // The machines stand for ones with NTP, whatever this one's kernel says. Wrong clocks lie.
-        options.flags.push("--trust-clock".into());
         let cluster = Cluster::start(Options { dir: Some(dir), ..options })?;
         let mut drivers =
             drivers.map(|home| Drivers::new(home, &cluster.kafka_addresses(), cluster.dir()));

@@ -16,7 +16,6 @@ use std::time::Duration;
 use futures::executor::block_on;
 use kore_backup::{Manifest, Options, Regrouping, Repository, Restore, Verified, restored_map};
 use kore_model::{Append, Batch, Event, Key, Request, RequestId, Response};
-use kore_partition::RegroupError;
 use object_store::memory::InMemory;
 use tracing::info;
 
@@ -313,7 +312,7 @@ impl Backups {
             self.draw_regrouping(manifest)?.filter(|_| earlier.is_empty()).unzip();
         let map = restored_map(manifest, &addresses.collect::<Vec<_>>(), replicas, groups, "");
         let shape = Shape { settings: map.settings, ..Shape::plain(nodes as u32, 0) };
-        let shape = Shape { tick: source.cluster.shape().tick, ..shape };
+        let shape = Shape { tick: source.cluster.shape().tick, ntp: crate::Ntp::Absent, ..shape };
         let (cluster, disks) = Cluster::for_restore(shape, &map, source.now(), self.rng.fork());
         let written = block_on(async {
             if !earlier.is_empty() {
@@ -349,9 +348,6 @@ impl Backups {
             Ok(regrouping) => {
                 info!("its {} Raft groups become {groups}", old.group_count());
                 Ok(Some((groups, regrouping)))
-            }
-            Err(kore_backup::Error::CannotRegroup { why: RegroupError::TimeInDoubt, .. }) => {
-                Ok(None)
             }
             Err(error) => Err(Violation(format!("a backup cannot be regrouped: {error}"))),
         }

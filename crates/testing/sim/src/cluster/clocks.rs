@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use kore_model::{EventAges, Instant, PartitionId, TimeOrigin, Timestamp};
+use kore_model::{EventAges, Instant, PartitionId, Timestamp};
 use tracing::info;
 
 use super::{Cluster, HostId, Observation};
@@ -32,7 +32,7 @@ pub(super) struct Pauses {
     /// What its clocks have gained by running fast.
     gained: Duration,
     /// Its node may then say a wrong time, until it hears another.
-    has_jumped: bool,
+    pub has_jumped: bool,
     /// Those that its node has yet to make up for.
     unfound: Vec<Range<Time>>,
     is_excused: bool,
@@ -155,18 +155,17 @@ impl Cluster {
         self.observations.push_back(Observation::Unseen(self.true_times.unseen()));
     }
 
-    /// If the host last said that it doubts a stop, its dates have lacked that since.
-    pub(super) fn note_doubt(&mut self, host: HostId) {
-        if let Some((since, lag)) = self.open_doubt(host) {
-            self.observations.push_back(Observation::StopInDoubt { since, lag });
-        }
+    /// The first host that says that it serves nothing for want of the time.
+    pub(crate) fn host_in_doubt(&self) -> Option<HostId> {
+        self.hosts().find(|&it| self[it].process().is_some_and(|it| it.clocks.state.is_in_doubt()))
     }
 
-    /// When the host last said that it doubts a stop, if that is its last word, and what its date lacked.
-    pub(crate) fn open_doubt(&self, host: HostId) -> Option<(Time, Duration)> {
-        let process = self[host].process()?;
-        let ((date, since), origin) = process.time.zip(process.time_origin)?;
-        (origin.behind == TimeOrigin::IN_DOUBT).then(|| (since, wall_clock(since) - date))
+    /// What an operator does about that, who has checked the wall clocks, and knows of any pause.
+    pub(crate) fn end_a_doubt(&mut self) {
+        let Some(host) = self.host_in_doubt() else { return };
+        info!("the operator accepts the clocks at {host}");
+        let was_paused = self.hosts.iter().any(|it| !it.pauses.total.is_zero());
+        self.ask_to_accept_clocks(host, was_paused, false);
     }
 
     /// Checks what a node says of the time: no event has aged by more than has been measured since.

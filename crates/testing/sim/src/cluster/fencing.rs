@@ -86,8 +86,10 @@ impl Cluster {
 
     pub(super) fn start_again(&mut self, host: HostId, rollback: Rollback) {
         info!("{host} finds that it may have been resumed from a snapshot: {rollback:?}");
+        // A peer's clock that has jumped reads the same as a pause of ours.
         let was_paused = rollback == Rollback::LostTime
-            && self.uptime(host) < kore_model::Instant(0) + self.now();
+            && (self.uptime(host) < kore_model::Instant(0) + self.now()
+                || self.hosts().any(|it| it != host && self[it].pauses.has_jumped));
         assert!(self[host].has_gone_back || was_paused, "{host} saw {rollback:?} with no cause");
         let (record, disk) =
             (rollback.flush_record(self.running(host).epoch), self[host].disk_id.0);

@@ -247,7 +247,6 @@ impl Cluster {
 
     fn stop(&mut self, host: HostId, after: HostState) {
         self.restart_clocks(host);
-        self.note_doubt(host);
         if let HostState::Running(mut process) = std::mem::replace(&mut self[host].state, after) {
             let disk = self[host].disk_id.0;
             self[host].stamps.insert(disk, process.rollback.memory().clone());

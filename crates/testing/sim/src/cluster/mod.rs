@@ -132,11 +132,6 @@ pub enum Observation {
     Mapped(Arc<ClusterMap>),
     Hot(PartitionId),
     Flushing(HostId),
-    /// A node doubts the length of a stop. Its dates have been this far behind `since` then.
-    StopInDoubt {
-        since: Time,
-        lag: Duration,
-    },
     /// The pauses that no majority saw now add up to this.
     Unseen(Duration),
     Elected(HostId),

@@ -255,20 +255,22 @@ impl Cluster {
 
     /// An operator declares that the wall clocks are right. The run fails if the node refuses.
     pub fn accept_clocks(&mut self, host: HostId) {
-        self.try_to_accept_clocks(host);
-        self.running(host).must_accept_clocks = true;
+        self.ask_to_accept_clocks(host, false, true);
     }
 
     /// The same, if the node may refuse.
     pub fn try_to_accept_clocks(&mut self, host: HostId) {
-        self.running(host).must_accept_clocks = false;
-        self.post(host, WorkerId::SYSTEM, Input::AcceptClocks { after_pause: false });
+        self.ask_to_accept_clocks(host, false, false);
     }
 
     /// An operator declares that they are right, and that all machines were paused.
     pub fn accept_clocks_after_pause(&mut self, host: HostId) {
-        self.running(host).must_accept_clocks = true;
-        self.post(host, WorkerId::SYSTEM, Input::AcceptClocks { after_pause: true });
+        self.ask_to_accept_clocks(host, true, true);
+    }
+
+    pub(super) fn ask_to_accept_clocks(&mut self, host: HostId, after_pause: bool, must: bool) {
+        self.running(host).must_accept_clocks = must;
+        self.post(host, WorkerId::SYSTEM, Input::AcceptClocks { after_pause });
     }
 
     /// Leaves the host idle if its disk fails meanwhile.
@@ -537,11 +539,9 @@ impl Cluster {
                 | Effect::StagedBytes(_) => {}
                 Effect::MapCurrent { as_of } => self.carry_out_deletions(host, as_of),
                 Effect::Time { now: time, age, origin, .. } => {
-                    self.note_doubt(host);
                     self.running(host).time_origin = Some(origin);
                     let (now, heartbeats) = (self.now(), self[host].heartbeats);
                     self.running(host).time = Some((time, now));
-                    self.note_doubt(host);
                     self[host].heartbeats_without_time.get_or_insert(heartbeats);
                     self.plan_deletions(host, time, age);
                     self.check_quotas(host);

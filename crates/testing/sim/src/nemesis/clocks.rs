@@ -90,6 +90,16 @@ impl Nemesis {
         }
     }
 
+    /// Without NTP, an operator soon ends a doubt. Where a fault could make the clocks wrong just after
+    /// the operator has checked them, that waits until the faults are over.
+    pub(super) fn attend_to_clocks(&mut self, cluster: &mut Cluster) {
+        let shape = cluster.shape();
+        let may_accept = shape.ntp != Ntp::Everywhere && shape.has_right_clocks();
+        if may_accept && cluster.host_in_doubt().is_some() && self.rng.percent(30) {
+            cluster.end_a_doubt();
+        }
+    }
+
     fn all_or_most(&mut self, cluster: &Cluster, first: HostId) -> Vec<HostId> {
         let hosts: Vec<_> = cluster.hosts().collect();
         let count = self.rng.pick(&[hosts.len(), hosts.len() / 2 + 1]);

@@ -473,6 +473,7 @@ impl Nemesis {
             .filter(|host| !self.kept_down.contains(host))
             .for_each(|host| cluster.start(host));
         self.data_loss.review(cluster);
+        self.attend_to_clocks(cluster);
         // Until then it runs on, as a node does that has not heard of its removal.
         if cluster.shape().churns && self.rng.percent(10) {
             cluster.clear_away_retired();

@@ -9,7 +9,7 @@ use kore_model::{
 
 use super::history::Operation;
 use super::{History, Judgement, OperationId, require};
-use crate::{Shape, Time, wall_clock};
+use crate::{Time, wall_clock};
 
 /// How long an ID or a key may outlive its time, because that is uncertain.
 pub(super) const LAG_MAX: Duration = Duration::from_millis(1020);
@@ -68,13 +68,7 @@ fn check_age(
         RequestId::Chosen { first_sent, keep, .. } => first_sent.map(|sent| sent + *keep),
     };
     let decided = operation.committed_by().or(operation.final_outcome.as_ref().map(|it| it.0));
-    let (decided, Shape { wrong_clock, clock_jumps, .. }) =
-        (decided.unwrap_or_default(), history.shape);
-    // While a stop is in doubt, only the wall clocks can say that the window closed in it.
-    let created = closes.map(|it| it - (wall_clock(Time::ZERO) + history.shape.settings.id_window));
-    let in_doubt = (created.filter(|_| wrong_clock || clock_jumps))
-        .map(|created| history.lags.in_doubt(created..=decided));
-    let unseen = history.lags.unseen(decided) + in_doubt.unwrap_or_default();
+    let unseen = history.lags.unseen(decided.unwrap_or_default());
     let may_be_closed =
         |at: Time| closes.is_some_and(|closes| wall_clock(at) + super::SKEW >= closes);
     let is_closed =

@@ -2,11 +2,9 @@
 //! is.
 //!
 //! A row is judged twice: by the true time of its put, and by the date at which it says that it
-//! expires. Kore's guarantees allow for two things. A pause that no majority saw makes it late. And a
-//! date that is given while a stop is in doubt lacks that stop, which excuses no row by the true time.
+//! expires. Only a pause that no majority saw may make it late.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kore_model::{Key, Mutation, Request, Response, Row, Timestamp, Version};
@@ -39,11 +37,8 @@ pub fn check(history: &History, transactions: &[Transaction]) -> Judgement {
     }
     for ((key, version), finders) in finds.into_iter().filter(|((key, _), _)| mortal.contains(key))
     {
-        let put = put_of(transactions, key, version);
-        let end = put.as_ref().map(|(span, ttl)| *span.end() + *ttl);
-        let date = expiries.get(&(key, version)).map(|&(expires, shown)| {
-            expires + history.lags.in_doubt(put.map_or(Time::ZERO..=shown, |(span, _)| span))
-        });
+        let end = end_of(transactions, key, version);
+        let date = expiries.get(&(key, version)).map(|&(expires, _)| expires);
         for Transaction { id, began, to, .. } in finders {
             let by_date = date.map_or(Duration::ZERO, |date| wall_clock(*began) - date);
             let late = by_date.max(end.map_or(Duration::ZERO, |end| began.saturating_sub(end)));
@@ -54,12 +49,8 @@ pub fn check(history: &History, transactions: &[Transaction]) -> Judgement {
     Ok(())
 }
 
-/// When this row's lifetime began, and its TTL, if it is known which put began it.
-fn put_of(
-    transactions: &[Transaction],
-    key: &Key,
-    version: Version,
-) -> Option<(RangeInclusive<Time>, Duration)> {
+/// The latest end of this row's lifetime, if it is known which put began it.
+fn end_of(transactions: &[Transaction], key: &Key, version: Version) -> Option<Time> {
     let touches =
         transactions.iter().flat_map(|it| it.touches.iter().map(move |touch| (it, touch)));
     let touches = touches.filter(|(_, touch)| touch.key == key);
@@ -77,7 +68,7 @@ fn put_of(
     // One whose receipt was lost may be the row's true put.
     let is_unsure = touch.version != Some(version)
         && replacements.any(|(it, touch)| touch.version.is_none() && it.to >= put.from);
-    (!is_unsure).then_some((put.from..=committed_by, ttl))
+    (!is_unsure).then_some(committed_by + ttl)
 }
 
 /// Each row that was read, and when the answer was given.

@@ -229,28 +229,6 @@ fn a_ttl_has_begun_once_its_put_is_acknowledged() {
     }
 }
 
-/// The row's own time is 4 s behind. Its put is answered late, but has been seen by then.
-#[test]
-fn a_key_that_is_put_in_doubt_is_judged_by_the_true_time() {
-    for (doubt, sent, is_sound) in
-        [(4900, 7000, true), (4900, 7100, false), (3000, 7000, false), (5100, 7000, false)]
-    {
-        let mut story = Story::new();
-        story
-            .0
-            .lags
-            .doubts
-            .push((Time::from_millis(doubt)..=Time::from_millis(doubt), Duration::from_secs(4)));
-        let lease = Batch::new().put_with_ttl(key("a"), "mine", Duration::from_secs(1));
-        story.batch(lease, 5000, 9000, wrote(&[1], &[]));
-        let expires = Some(wall_clock(Time::from_millis(2005)));
-        for at in [5010, sent] {
-            story.get("a", at, at + 1, row("mine", 1).map(|row| Row { expires, ..row }));
-        }
-        assert_eq!(story.is_sound(), is_sound, "{doubt} {sent}");
-    }
-}
-
 #[test]
 fn no_wrong_clock_excuses_running_an_id_after_its_window() {
     let mut shape = Shape { wrong_clock: true, ..Shape::plain(3, 1) };

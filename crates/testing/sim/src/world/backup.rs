@@ -1,11 +1,8 @@
 //! The world's side of backups: giving a replica a step, and the world of a restored cluster.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use kore_model::{
-    CutRequest, Event, Key, NotAttempted, PartitionId, RaftGroupId, Request, Response, StreamId,
-};
+use kore_model::{CutRequest, Event, Key, PartitionId, RaftGroupId, Request, Response, StreamId};
 use kore_node::{Caller, Job};
 
 use super::{OpenJob, World};
@@ -45,13 +42,7 @@ impl World {
         keys.dedup();
         let mut rows = BTreeMap::new();
         for key in keys {
-            let mut response = self.call(Request::Get(key.clone()), CALL_TIMEOUT)?;
-            // These machines have no NTP, so a key that may have expired since the cut waits for the operator.
-            if let Response::NotAttempted(NotAttempted::ClocksInDoubt { .. }) = response {
-                self.cluster.hosts().for_each(|host| self.cluster.accept_clocks(host));
-                self.run_for(Duration::from_secs(1))?;
-                response = self.call(Request::Get(key.clone()), CALL_TIMEOUT)?;
-            }
+            let response = self.call(Request::Get(key.clone()), CALL_TIMEOUT)?;
             require!(matches!(response, Response::Row(_)), "{key:?} reads as {response:?}");
             if let Response::Row(Some(row)) = response {
                 rows.insert(key, row);

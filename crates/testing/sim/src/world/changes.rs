@@ -10,16 +10,14 @@ use kore_records::Record;
 use kore_timers::CallId;
 
 use super::{OpenJob, World, WorldEvent};
+use crate::HostId;
 use crate::oracle::{Judgement, require};
-use crate::{HostId, Time};
 
 type StreamPartitionKey = (StreamId, PartitionId);
 
 #[derive(Default)]
 pub(crate) struct Changes {
     published: BTreeMap<StreamPartitionKey, Vec<(Timestamp, Event)>>,
-    /// When each of those was first published.
-    pub published_at: BTreeMap<StreamPartitionKey, Vec<Time>>,
     /// The answers that the workload has yet to take.
     pub answers: Vec<(CallId, Response)>,
     /// More streams whose events the oracle does not know.
@@ -41,15 +39,11 @@ impl Changes {
         to: StreamPartitionKey,
         offset: Offset,
         change: (Timestamp, Event),
-        now: Time,
     ) -> Judgement {
         let events = self.published.entry(to).or_default();
         match events.get(offset.0 as usize) {
             Some(first) => require!(*first == change, "{to:?} had {first:?}, and now {change:?}"),
-            None => {
-                events.push(change);
-                self.published_at.entry(to).or_default().push(now);
-            }
+            None => events.push(change),
         }
         Ok(())
     }

@@ -37,10 +37,6 @@ impl World {
         let late = self.history.unsettled().filter(|id| !early.contains(id)).collect();
         self.ask_again(&late)?;
         self.poll("the cluster comes to rest", Self::check_at_rest)?;
-        // A node whose system worker is stalled has yet to say again that it doubts a stop.
-        for (since, lag) in self.cluster.hosts().filter_map(|it| self.cluster.open_doubt(it)) {
-            self.history.lags.doubts.push((since..=self.cluster.now(), lag));
-        }
         self.history.judge()?;
         self.check_time_known()
     }
@@ -62,7 +58,8 @@ impl World {
     /// Ends every fault, and does what the cluster then needs of an operator.
     pub(crate) fn end_faults(&mut self) -> Judgement {
         self.heal();
-        self.end_waits_for_an_operator()
+        self.end_waits_for_an_operator()?;
+        self.attend_to_a_doubt()
     }
 
     /// Ends every fault, and requires a full recovery.
@@ -242,6 +239,7 @@ impl World {
                 return Err(Violation(format!("{id} is stuck at {response:?}; {state}")));
             }
             self.attend_to_late_replacement()?;
+            self.attend_to_a_doubt()?;
             self.ask_seeds_if_stranded(0);
             self.run_for(POLL)?;
         }

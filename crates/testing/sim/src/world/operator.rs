@@ -1,9 +1,11 @@
-//! The two waits after a restart that only an operator ends, with `kore cluster trust-disk`:
+//! The waits after a restart that only an operator ends. Two need `kore cluster trust-disk`:
 //!
 //! - A replica waits for a member whose disk is lost, and that member cannot be replaced without it.
 //!   Its own host must have rebooted, forgotten, been paused for long or been cloned: kills alone get no help.
 //!   If a move makes the replica wait even then, the operator gives the member up with `recover`.
 //! - The control group's only voter cannot rule out that the group has grown.
+//!
+//! The wait for the time needs `kore cluster accept-clocks`, unless the clocks are perfect.
 //!
 //! The history is still judged in full afterwards. No other wait gets any help.
 
@@ -56,6 +58,20 @@ impl World {
         if nodes.any(|node| self.cluster.map().is_replaced(node)) {
             self.cluster.clear_away_retired();
             self.end_waits_for_an_operator()?;
+        }
+        Ok(())
+    }
+
+    /// Every fault must be over, so that the wall clocks are right. A node may come to doubt its time some
+    /// seconds after that, once its old readings have timed out.
+    pub(super) fn attend_to_a_doubt(&mut self) -> Judgement {
+        let deadline = self.now() + TIMEOUT;
+        while !self.cluster.shape().has_perfect_clocks() && self.cluster.host_in_doubt().is_some() {
+            if self.now() >= deadline {
+                self.cluster.end_a_doubt();
+                return self.run_for(20 * POLL);
+            }
+            self.run_for(POLL)?;
         }
         Ok(())
     }

@@ -346,7 +346,8 @@ fn writes_wait_for_a_kept_file_only_while_its_transfer_goes_on() -> Judgement {
         let (mut step, mut refused) = (0, 0);
         while refused < 10 {
             assert!(step < 10 * ROWS, "no file was kept");
-            if let Some(response) = story.step_with_tight_senders(step, A_MOMENT)? {
+            // Every step has a put, so that the file grows well before the transfer ends.
+            if let Some(response) = story.step_with_tight_senders(3 * step, A_MOMENT)? {
                 refused = if matches!(response, Response::Final(_)) { 0 } else { refused + 1 };
             }
             step += 1;

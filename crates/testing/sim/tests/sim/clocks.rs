@@ -7,11 +7,11 @@ use kore_model::{
     Batch, ClockState, GeneratedId, Key, NotAttempted, PartitionId, RaftGroupId, Request,
     RequestId, Response,
 };
-use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Shape, TABLE, World, wall_clock};
+use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, TABLE, World, wall_clock};
 
 use crate::leases::{
-    HOUR, HOUR_MS, MONTH_MS, SECOND, are_all, has, keeps_time, put, put_dated, restart_all,
-    set_clocks, waits, with_a_key,
+    HOUR, HOUR_MS, MONTH_MS, SECOND, accept, are_all, has, keeps_time, put, restart_all,
+    serves_nothing, set_clocks, with_a_key, without_ntp,
 };
 
 #[test]
@@ -62,34 +62,22 @@ fn jump(wrong: usize, error_ms: i64, meanwhile: fn(&mut World) -> Judgement) -> 
     world.recover_and_judge()
 }
 
+/// Without NTP, not even clocks that have been put right are believed.
 #[test]
-fn all_machines_reboot_with_fast_clocks() -> Judgement {
-    let mut world = with_a_key()?;
-    set_clocks(&mut world, 3, MONTH_MS);
-    restart_all(&mut world, Cluster::cut_power, SECOND)?;
-    // The nodes tell their clients to date IDs by the wall clocks.
-    let created = wall_clock(world.now()).moved(MONTH_MS);
-    put_dated(&mut world, "during", HOUR, created)?;
-    put_dated(&mut world, "lease", 7 * SECOND, created)?;
-    set_clocks(&mut world, 3, 0);
-    world.run_for(5 * SECOND)?;
-    assert!(has(&mut world, "before")? && has(&mut world, "during")? && has(&mut world, "lease")?);
-    world.run_for(3 * SECOND)?;
-    assert!(!has(&mut world, "lease")?);
-    keeps_time(&mut world)
-}
-
-#[test]
-fn only_older_keys_wait_while_the_clocks_show_a_time_before_the_reboot() -> Judgement {
-    let mut world = with_a_key()?;
-    set_clocks(&mut world, 3, -MONTH_MS);
-    restart_all(&mut world, Cluster::cut_power, SECOND)?;
-    assert!(are_all(&world, ClockState::Behind));
-    assert!(waits(&mut world, "before")?);
-    keeps_time(&mut world)?;
-    set_clocks(&mut world, 3, 0);
-    assert!(has(&mut world, "before")?);
-    keeps_time(&mut world)
+fn nothing_is_served_after_all_machines_reboot_with_wrong_clocks() -> Judgement {
+    for (error_ms, state) in [(MONTH_MS, ClockState::Unconfirmed), (-MONTH_MS, ClockState::Behind)]
+    {
+        let mut world = with_a_key()?;
+        set_clocks(&mut world, 3, error_ms);
+        restart_all(&mut world, Cluster::cut_power, SECOND)?;
+        assert!(are_all(&world, state) && serves_nothing(&mut world)?);
+        set_clocks(&mut world, 3, 0);
+        assert!(serves_nothing(&mut world)?);
+        accept(&mut world)?;
+        assert!(has(&mut world, "before")?);
+        keeps_time(&mut world)?;
+    }
+    Ok(())
 }
 
 /// "From the future" says that nothing was written, which of this batch would be false.
@@ -168,7 +156,7 @@ fn a_remote_coordinator_calls_no_id_from_the_future() -> Judgement {
 /// Each jump forward may be a sign of a pause, and the next comes before the neighbours are heard.
 #[test]
 fn a_leader_whose_wall_clock_keeps_jumping_serves() -> Judgement {
-    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    let mut world = World::new(without_ntp(3, 1), 0)?;
     world.run_for(3 * SECOND)?;
     let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
     let get = world.history.begin(Request::Get(Key::new(TABLE, "lease")));

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use kore_model::{ClockState, Key, RaftGroupId, Request, Response};
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, TABLE, World};
 
 use crate::leases::{
     self, HOUR_MS, MINUTE, SECOND, accept, an_hour_behind, are_all, claim, confirm_lifetimes, has,
-    lasts_a_minute, pause_the_leader, put, restart_all, set_clocks,
+    lasts_a_minute, pause_the_leader, put, restart_all, set_clocks, with_tie_breakers, without_ntp,
 };
 
 /// The clocks differ from cluster time, as they do once they are put right after a wrong founding.
@@ -19,7 +19,7 @@ fn accepting_the_clocks_changes_no_lifetime() -> Judgement {
     let reboot = |world: &mut World| restart_all(world, Cluster::cut_power, Duration::ZERO);
     for (from_ms, to_ms) in [(-HOUR_MS, 0), (0, -HOUR_MS)] {
         for (before, after) in [(nothing, nothing), (reboot, nothing), (nothing, restart)] {
-            let mut world = World::new(Shape::plain(3, 2), 0)?;
+            let mut world = World::new(without_ntp(3, 2), 0)?;
             set_clocks(&mut world, 3, from_ms);
             accept(&mut world)?;
             let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
@@ -40,7 +40,7 @@ fn accepting_the_clocks_changes_no_lifetime() -> Judgement {
 fn accepting_the_clocks_while_a_leader_is_paused_prolongs_no_lifetime() -> Judgement {
     let cases = [(0, false), (0, true), (-HOUR_MS, false), (-HOUR_MS, true)];
     for (seed, (error_ms, has_put)) in (0..5).flat_map(|seed| cases.map(|case| (seed, case))) {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         set_clocks(&mut world, 7, error_ms);
@@ -76,46 +76,6 @@ fn begin_to_accept(world: &mut World, host: HostId, down: HostId) -> Judgement {
     world.run_for(SECOND * 2 / 5)
 }
 
-/// In some runs the leader logs a put as it wakes, so the log's age lacks the pause.
-#[test]
-fn a_leader_that_is_paused_as_a_doubt_is_accepted_shows_no_expired_key() -> Judgement {
-    for seed in 0..20 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
-        let made = world.now();
-        put(&mut world, "lease", MINUTE)?;
-        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-        begin_to_accept(&mut world, HostId((leader.0 + 2) % 3), HostId((leader.0 + 1) % 3))?;
-        leases::begin_a_put(&mut world)?;
-        world.cluster.pause(leader);
-        world.run_for(30 * SECOND)?;
-        world.cluster.resume_machine(leader, 30 * SECOND);
-        world.run_for(made + MINUTE + 2 * SECOND - world.now())?;
-        let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
-        assert!(!matches!(answer, Response::Row(Some(_))), "{answer:?}");
-    }
-    Ok(())
-}
-
-/// The leader wakes to old heartbeats, so its new time lacks most of the pause. The log's age does not.
-#[test]
-fn a_leader_that_is_paused_as_a_doubt_is_accepted_ends_no_key_early() -> Judgement {
-    for seed in 0..10 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
-        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-        begin_to_accept(&mut world, HostId((leader.0 + 2) % 3), HostId((leader.0 + 1) % 3))?;
-        world.cluster.pause(leader);
-        world.run_for(5 * SECOND)?;
-        world.cluster.resume_machine(leader, 5 * SECOND);
-        lasts_a_minute(&mut world, made, &answer)?;
-    }
-    Ok(())
-}
-
 /// One replica runs throughout.
 #[test]
 fn setting_the_time_back_while_a_partition_has_no_leader_shows_no_expired_key() -> Judgement {
@@ -136,7 +96,7 @@ fn accepting_the_clocks_twice_while_a_partition_has_no_leader_shows_no_expired_k
 }
 
 fn is_shown_after_a_set_back(seed: u64, do_all_fail: bool, accepts: u32) -> Judgement<bool> {
-    let mut world = World::new(Shape::plain(7, 1), seed)?;
+    let mut world = World::new(without_ntp(7, 1), seed)?;
     world.run_for(3 * SECOND)?;
     let made = world.now();
     put(&mut world, "lease", MINUTE)?;
@@ -164,7 +124,7 @@ fn is_shown_after_a_set_back(seed: u64, do_all_fail: bool, accepts: u32) -> Judg
 /// The replicas can learn of the leap only from what the other nodes have saved.
 #[test]
 fn nodes_that_restart_remember_a_leap_for_the_replicas_that_missed_it() -> Judgement {
-    let mut world = World::new(Shape::plain(7, 1), 0)?;
+    let mut world = World::new(without_ntp(7, 1), 0)?;
     world.run_for(3 * SECOND)?;
     let made = world.now();
     put(&mut world, "lease", MINUTE)?;
@@ -241,7 +201,7 @@ fn setting_the_time_forward_while_every_replica_is_off_ends_no_key_early() -> Ju
 #[test]
 fn a_paused_node_that_holds_the_time_back_makes_no_leap_back_of_it() -> Judgement {
     for seed in 0..60 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
@@ -250,6 +210,8 @@ fn a_paused_node_that_holds_the_time_back_makes_no_leap_back_of_it() -> Judgemen
         world.cluster.pause(paused);
         world.run_for(20 * SECOND + SECOND / 2)?;
         world.cluster.resume_machine(paused, 20 * SECOND + SECOND / 2);
+        world.run_for(10 * SECOND)?;
+        world.cluster.start(down);
         world.run_for(made + MINUTE - SECOND - world.now())?;
         let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
         assert_ne!(lease, Response::Row(None), "the key went early");
@@ -262,7 +224,7 @@ fn a_paused_node_that_holds_the_time_back_makes_no_leap_back_of_it() -> Judgemen
 #[test]
 fn accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key() -> Judgement {
     for (seed, delay) in (0..10).zip([Duration::ZERO, SECOND].into_iter().cycle()) {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(with_tie_breakers(), seed)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         confirm_lifetimes(&mut world)?;
         let leader = pause_the_leader(&mut world, Duration::ZERO)?;
@@ -278,7 +240,7 @@ fn accepting_the_clocks_at_a_machine_that_has_just_woken_prolongs_no_key() -> Ju
 fn accepting_the_clocks_at_a_woken_machine_whose_wall_clock_is_right_prolongs_no_key() -> Judgement
 {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         confirm_lifetimes(&mut world)?;
         let leader = pause_the_leader(&mut world, 5 * SECOND)?;
@@ -293,7 +255,7 @@ fn accepting_the_clocks_at_a_woken_machine_whose_wall_clock_is_right_prolongs_no
 #[test]
 fn accepting_the_clocks_at_a_machine_that_wakes_cut_off_prolongs_no_key() -> Judgement {
     for (seed, cut_for) in (0..6).zip([2 * SECOND, 6 * SECOND].into_iter().cycle()) {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         confirm_lifetimes(&mut world)?;
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
@@ -318,7 +280,7 @@ fn accepting_the_clocks_while_a_partition_has_no_leader_delays_no_expiry() {
 }
 
 fn expires_in_time_after_an_outage(is_accepted: bool) -> Judgement<bool> {
-    let mut world = World::new(Shape::plain(7, 1), 0)?;
+    let mut world = World::new(without_ntp(7, 1), 0)?;
     world.run_for(3 * SECOND)?;
     let end = world.now() + MINUTE;
     put(&mut world, "lease", MINUTE)?;

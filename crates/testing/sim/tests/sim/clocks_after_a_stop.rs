@@ -4,21 +4,21 @@ use std::time::Duration;
 
 use kore_model::{
     Batch, ClockState, Expect, GeneratedId, Key, NotAttempted, PartitionId, RaftGroupId, Request,
-    RequestId, Response, Scan,
+    RequestId, Response,
 };
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, TABLE, World, wall_clock};
 
 use crate::leases::{
     HOUR, HOUR_MS, MINUTE, MONTH_MS, SECOND, accept, are_all, claim, has, keeps_time,
-    lasts_a_minute, put, reboot_two_of_three, restart_all, set_clocks, synchronise, waits,
-    with_a_key,
+    lasts_a_minute, put, reboot_two_of_three, restart_all, serves_nothing, set_clocks, synchronise,
+    with_a_key, without_ntp,
 };
 
 /// A rack loses power, and comes back before its uplink does, with a bad source of time.
 #[test]
 fn a_minority_that_reboots_with_wrong_clocks_does_not_set_the_time() -> Judgement {
     for error_ms in [HOUR_MS * 5 / 6, -100_000] {
-        let mut world = World::new(Shape::plain(5, 5), 0)?;
+        let mut world = World::new(without_ntp(5, 5), 0)?;
         world.run_for(3 * SECOND)?;
         let rack = [HostId(0), HostId(1)];
         rack.iter().for_each(|&host| world.cluster.cut_power(host));
@@ -66,7 +66,10 @@ fn clocks_that_stay_fast_after_a_reboot_are_never_believed() -> Judgement {
     set_clocks(&mut world, 3, HOUR_MS * 5 / 6);
     restart_all(&mut world, Cluster::cut_power, SECOND)?;
     world.run_for(310 * SECOND)?;
-    assert!(are_all(&world, ClockState::Unconfirmed) && has(&mut world, "before")?);
+    assert!(are_all(&world, ClockState::Unconfirmed) && serves_nothing(&mut world)?);
+    set_clocks(&mut world, 3, 0);
+    accept(&mut world)?;
+    assert!(has(&mut world, "before")?);
     Ok(())
 }
 
@@ -75,6 +78,7 @@ fn an_id_from_before_a_long_power_cut_is_not_run() -> Judgement {
     let mut world = with_a_key()?;
     let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now()), PartitionId(0), 7));
     restart_all(&mut world, Cluster::cut_power, 2 * HOUR)?;
+    accept(&mut world)?;
     let batch = Batch::new().put(Key::new(TABLE, "order"), "paid").with_id(id);
     world.call(Request::Batch(batch), SECOND)?;
     assert!(!has(&mut world, "order")?);
@@ -84,7 +88,7 @@ fn an_id_from_before_a_long_power_cut_is_not_run() -> Judgement {
 /// The two of five that come back are a majority of the partition, but not of the clocks.
 #[test]
 fn an_old_id_is_not_run_while_only_a_minority_of_the_machines_is_back() -> Judgement {
-    let mut shape = Shape::plain(5, 5);
+    let mut shape = without_ntp(5, 5);
     shape.settings.id_window = 60 * SECOND;
     let mut world = World::new(shape, 0)?;
     world.run_for(3 * SECOND)?;
@@ -103,18 +107,21 @@ fn an_old_id_is_not_run_while_only_a_minority_of_the_machines_is_back() -> Judge
         world.cluster.trust_disk(host);
     }
     world.run_for(5 * SECOND)?;
+    world.cluster.try_to_accept_clocks(HostId(0));
+    assert!(serves_nothing(&mut world)?);
+    (2..5).for_each(|host| world.cluster.start(HostId(host)));
+    accept(&mut world)?;
     let response = world.call(old, SECOND)?;
     assert!(!matches!(response, Response::Final(Ok(_))), "{response:?}");
     let response = world.call(put(&world), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
-    (2..5).for_each(|host| world.cluster.start(HostId(host)));
     keeps_time(&mut world)
 }
 
 /// The vote against the batch comes from another partition than its ID's.
 #[test]
 fn an_id_from_before_a_long_power_cut_gets_no_abort() -> Judgement {
-    let mut shape = Shape::plain(3, 2);
+    let mut shape = without_ntp(3, 2);
     shape.settings.id_window = 60 * SECOND;
     let mut world = World::new(shape, 0)?;
     world.run_for(3 * SECOND)?;
@@ -127,19 +134,21 @@ fn an_id_from_before_a_long_power_cut_gets_no_abort() -> Judgement {
     let batch = Batch::new().put(key_on(home), "paid").with_id(id);
     let batch = Batch { home: Some(home), ..batch.expect(key_on(PartitionId(1)), Expect::Present) };
     restart_all(&mut world, Cluster::cut_power, 2 * HOUR)?;
+    accept(&mut world)?;
     let response = world.call(Request::Batch(batch), SECOND)?;
     assert!(!matches!(response, Response::Final(_)), "{response:?}");
     Ok(())
 }
 
-/// An ID that was made during the stop has the same date as a new one.
+/// An operator has accepted those clocks, so an ID that was made during the stop looks new.
 #[test]
 fn an_old_id_runs_at_most_once_if_the_clocks_come_back_behind() -> Judgement {
     let mut world = with_a_key()?;
     let during_the_stop = wall_clock(world.now() + 2 * SECOND);
     let id = RequestId::Generated(GeneratedId::new(during_the_stop, PartitionId(0), 7));
-    set_clocks(&mut world, 3, -3 * HOUR_MS);
+    set_clocks(&mut world, 3, -2 * HOUR_MS);
     restart_all(&mut world, Cluster::cut_power, 2 * HOUR)?;
+    accept(&mut world)?;
     let (key, get) = (Key::new(TABLE, "order"), Request::Get(Key::new(TABLE, "order")));
     let batch = Request::Batch(Batch::new().put(key, "paid").with_id(id));
     assert!(matches!(world.call(batch.clone(), SECOND)?, Response::Final(Ok(_))));
@@ -157,7 +166,7 @@ fn an_old_id_runs_at_most_once_if_the_clocks_come_back_behind() -> Judgement {
 /// The two of five that are up first have clocks that are less than a short stop ahead.
 #[test]
 fn the_first_machines_to_boot_do_not_set_the_time() -> Judgement {
-    let mut world = World::new(Shape::plain(5, 5), 0)?;
+    let mut world = World::new(without_ntp(5, 5), 0)?;
     let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
     world.run_for(SECOND)?;
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
@@ -166,6 +175,7 @@ fn the_first_machines_to_boot_do_not_set_the_time() -> Judgement {
         hosts.for_each(|host| world.cluster.start(HostId(host)));
         world.run_for(3 * SECOND)?;
     }
+    accept(&mut world)?;
     lasts_a_minute(&mut world, made, &answer)
 }
 
@@ -183,9 +193,11 @@ fn one_wrong_clock_after_a_reboot_of_two_machines_changes_no_lifetime() -> Judge
             world.cluster.start(host);
             world.cluster.trust_disk(host);
         }
-        keeps_time(&mut world)?;
-        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        assert!(serves_nothing(&mut world)?);
         world.cluster.start(HostId(2));
+        keeps_time(&mut world)?;
+        assert!(has(&mut world, "before")?);
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         lasts_a_minute(&mut world, made, &answer)?;
     }
     Ok(())
@@ -195,7 +207,7 @@ fn one_wrong_clock_after_a_reboot_of_two_machines_changes_no_lifetime() -> Judge
 #[test]
 fn clocks_that_were_ahead_before_a_short_stop_do_not_prolong_it() -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         set_clocks(&mut world, 3, -20_000);
         world.run_for(3 * SECOND)?;
         accept(&mut world)?;
@@ -222,7 +234,7 @@ fn wrong_clocks_make_no_stop_while_the_nodes_that_ran_on_are_cut_off() {
 }
 
 fn ends_early_after_most_machines_reboot(seed: u64, is_cut: bool) -> Judgement<bool> {
-    let mut world = World::new(Shape::plain(5, 1), seed)?;
+    let mut world = World::new(without_ntp(5, 1), seed)?;
     set_clocks(&mut world, 5, -HOUR_MS);
     world.run_for(3 * SECOND)?;
     accept(&mut world)?;
@@ -249,7 +261,7 @@ fn ends_early_after_most_machines_reboot(seed: u64, is_cut: bool) -> Judgement<b
 #[test]
 fn a_key_that_is_put_just_after_a_short_stop_says_when_it_expires() -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(5, 1), seed)?;
+        let mut world = World::new(without_ntp(5, 1), seed)?;
         synchronise(&mut world, true);
         world.run_for(3 * SECOND)?;
         let replicas = world.cluster.map().placements[0].replicas.clone();
@@ -273,45 +285,6 @@ fn a_key_that_is_put_after_a_long_stop_of_synchronised_machines_says_when_it_exp
     Ok(())
 }
 
-/// No clock that can be trusted has the date.
-#[test]
-fn a_key_that_is_put_in_a_doubt_says_an_expiry_that_is_early_by_the_stop_until_that_is_accepted()
--> Judgement {
-    let mut world = with_a_key()?;
-    restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
-    let end = wall_clock(world.now() + MINUTE);
-    assert!(expiry_error(&mut world)? < 2 * MINUTE + SECOND);
-    accept(&mut world)?;
-    let answer = world.call(Request::Get(Key::new(TABLE, "lease")), CALL_TIMEOUT)?;
-    let Response::Row(Some(row)) = answer else { panic!("{answer:?}") };
-    assert!(row.expires.unwrap().0.abs_diff(end.0) < 1000, "{row:?}");
-    Ok(())
-}
-
-/// An export goes by this. The leader is asked at every moment while the doubt ends.
-#[test]
-fn a_scan_says_so_if_its_rows_expire_by_a_time_in_doubt() -> Judgement {
-    for seed in 0..5 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
-        let end = wall_clock(world.now() + MINUTE);
-        put(&mut world, "lease", MINUTE)?;
-        let (asked, mut doubts) = (world.now(), Vec::new());
-        world.cluster.accept_clocks(HostId(0));
-        while world.now() < asked + 2 * SECOND {
-            let scan = Request::Scan(Scan::new(TABLE).into());
-            let Response::Scanned(page) = world.call(scan, CALL_TIMEOUT)? else { continue };
-            let is_early = end - page.rows[0].row.expires.unwrap() > SECOND;
-            assert!(page.are_expiries_in_doubt || !is_early, "{page:?}");
-            doubts.push(page.are_expiries_in_doubt);
-        }
-        doubts.dedup();
-        assert_eq!(doubts, [true, false]);
-    }
-    Ok(())
-}
-
 /// Puts a key as soon as that succeeds, and returns how much earlier than its end it says that it expires.
 fn expiry_error(world: &mut World) -> Judgement<Duration> {
     let (made, deadline) = (world.now(), world.now() + MINUTE / 2);
@@ -325,7 +298,7 @@ fn expiry_error(world: &mut World) -> Judgement<Duration> {
 
 #[test]
 fn a_synchronised_majority_counts_a_stop_while_one_machine_stays_off() -> Judgement {
-    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    let mut world = World::new(without_ntp(3, 1), 0)?;
     synchronise(&mut world, true);
     world.run_for(3 * SECOND)?;
     let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
@@ -334,12 +307,11 @@ fn a_synchronised_majority_counts_a_stop_while_one_machine_stays_off() -> Judgem
 }
 
 #[test]
-fn after_a_long_power_cut_writes_go_on_and_an_operator_confirms_the_time() -> Judgement {
+fn after_a_long_power_cut_nothing_is_served_until_an_operator_confirms_the_time() -> Judgement {
     let mut world = with_a_key()?;
     restart_all(&mut world, Cluster::cut_power, 2 * HOUR)?;
-    put(&mut world, "during", HOUR)?;
     world.run_for(310 * SECOND)?;
-    assert!(are_all(&world, ClockState::Unconfirmed) && waits(&mut world, "before")?);
+    assert!(are_all(&world, ClockState::Unconfirmed) && serves_nothing(&mut world)?);
 
     // One node is told while another is away, and the rest follow it.
     world.cluster.kill(HostId(2));
@@ -348,7 +320,7 @@ fn after_a_long_power_cut_writes_go_on_and_an_operator_confirms_the_time() -> Ju
     world.cluster.start(HostId(2));
     world.run_for(3 * SECOND)?;
     assert!(are_all(&world, ClockState::Following));
-    assert!(!has(&mut world, "before")? && has(&mut world, "during")?);
+    assert!(!has(&mut world, "before")?);
     keeps_time(&mut world)
 }
 
@@ -356,7 +328,7 @@ fn after_a_long_power_cut_writes_go_on_and_an_operator_confirms_the_time() -> Ju
 #[test]
 fn nodes_in_doubt_do_not_push_each_others_time_ahead() -> Judgement {
     for seed in 0..3 {
-        let mut world = World::new(Shape::plain(6, 1), seed)?;
+        let mut world = World::new(without_ntp(6, 1), seed)?;
         world.run_for(3 * SECOND)?;
         world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
         [0, 1].into_iter().for_each(|host| world.cluster.start(HostId(host)));
@@ -368,7 +340,7 @@ fn nodes_in_doubt_do_not_push_each_others_time_ahead() -> Judgement {
 /// A client that was told "busy" would go on shedding calls once the cluster serves again.
 #[test]
 fn a_rebooted_leader_that_waits_for_the_time_refuses_as_no_leader_and_not_as_busy() -> Judgement {
-    let mut world = World::new(Shape::plain(4, 1), 0)?;
+    let mut world = World::new(without_ntp(4, 1), 0)?;
     world.recover()?;
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
     // The partition's replicas wait for the fourth node, which may know the time.

@@ -1,14 +1,14 @@
 //! All nodes stop in a cluster's first second, before any lifetime is confirmed.
 
 use kore_model::{ClockState, Key, Request};
-use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Ntp, Shape, SimRng, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Shape, SimRng, TABLE, World};
 
-use crate::leases::{HOUR, SECOND, are_all, put, restart_all};
+use crate::leases::{HOUR, SECOND, are_all, put, restart_all, without_ntp};
 
 #[test]
 fn a_power_cut_in_the_first_second_is_believed_from_synchronised_clocks() -> Judgement {
     for (seed, nodes) in (0..200).zip([3, 4, 5, 7].into_iter().cycle()) {
-        let shape = Shape { ntp: Ntp::Everywhere, ..Shape::plain(nodes, 3) };
+        let shape = Shape::plain(nodes, 3);
         let mut world = World::bootstrap(shape, seed)?;
         // Heartbeats wait for the disk, so the first two nodes hear only each other for a while.
         for host in world.cluster.hosts().skip(2).filter(|_| seed % 3 == 0) {
@@ -25,7 +25,7 @@ fn a_power_cut_in_the_first_second_is_believed_from_synchronised_clocks() -> Jud
 #[test]
 fn a_clusters_first_key_keeps_its_expiry_when_all_nodes_are_killed() -> Judgement {
     for (seed, nodes) in (0..100).zip([1, 3].into_iter().cycle()) {
-        let mut world = World::bootstrap(Shape::plain(nodes, 1), seed)?;
+        let mut world = World::bootstrap(without_ntp(nodes, 1), seed)?;
         put(&mut world, "lease", HOUR)?;
         let get = Request::Get(Key::new(TABLE, "lease"));
         let before = world.call(get.clone(), CALL_TIMEOUT)?;

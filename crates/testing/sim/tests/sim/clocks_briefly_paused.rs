@@ -4,19 +4,18 @@ use std::time::Duration;
 
 use kore_model::{Key, RaftGroupId, Request, Response};
 use kore_sim::{
-    CALL_TIMEOUT, Cluster, Delivery, HostId, Judgement, Ntp, Packet, Shape, TABLE, World,
-    wall_clock,
+    CALL_TIMEOUT, Cluster, Delivery, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
 };
 use rand::prelude::*;
 
-use crate::leases::{MINUTE, SECOND, claim, has, put, restart_all, synchronise};
+use crate::leases::{MINUTE, SECOND, claim, has, put, restart_all, synchronise, without_ntp};
 
 const PAUSE: Duration = Duration::from_millis(90);
 
 #[test]
 fn a_pause_of_under_a_tenth_of_a_second_ends_no_key_early() -> Judgement {
     for seed in 0..10 {
-        assert!(!ends_early(World::new(Shape::plain(3, 1), seed)?, 1, |_, _| Ok(()))?);
+        assert!(!ends_early(World::new(without_ntp(3, 1), seed)?, 1, |_, _| Ok(()))?);
     }
     Ok(())
 }
@@ -24,7 +23,7 @@ fn a_pause_of_under_a_tenth_of_a_second_ends_no_key_early() -> Judgement {
 #[test]
 fn a_leader_that_is_briefly_paused_and_dies_ends_no_key_early() -> Judgement {
     for seed in 0..10 {
-        assert!(!ends_early(World::new(Shape::plain(3, 1), seed)?, 1, kill_the_leader)?);
+        assert!(!ends_early(World::new(without_ntp(3, 1), seed)?, 1, kill_the_leader)?);
     }
     Ok(())
 }
@@ -32,8 +31,8 @@ fn a_leader_that_is_briefly_paused_and_dies_ends_no_key_early() -> Judgement {
 #[test]
 fn a_brief_pause_of_all_of_a_partitions_replicas_ends_no_key_early() -> Judgement {
     for seed in 0..5 {
-        assert!(!ends_early(World::new(Shape::plain(7, 1), seed)?, 3, |_, _| Ok(()))?);
-        assert!(!ends_early(World::new(Shape::plain(7, 1), seed)?, 3, kill_the_leader)?);
+        assert!(!ends_early(World::new(without_ntp(7, 1), seed)?, 3, |_, _| Ok(()))?);
+        assert!(!ends_early(World::new(without_ntp(7, 1), seed)?, 3, kill_the_leader)?);
     }
     Ok(())
 }
@@ -42,7 +41,7 @@ fn a_brief_pause_of_all_of_a_partitions_replicas_ends_no_key_early() -> Judgemen
 #[test]
 fn a_majority_that_is_briefly_paused_while_it_is_cut_off_ends_no_key_early() -> Judgement {
     for seed in 0..10 {
-        let is_early = ends_early(World::new(Shape::plain(3, 1), seed)?, 2, |world, replicas| {
+        let is_early = ends_early(World::new(without_ntp(3, 1), seed)?, 2, |world, replicas| {
             world.run_for(3 * SECOND)?;
             kill_the_leader(world, replicas)
         });
@@ -56,7 +55,7 @@ fn a_briefly_paused_majority_ends_no_key_early_however_it_meets_the_third_node()
     let mut early = Vec::new();
     for seed in 0..30 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let world = &mut World::new(Shape::plain(3, 1), seed)?;
+        let world = &mut World::new(without_ntp(3, 1), seed)?;
         let is_early = is_gone_early(world, 2, |world, replicas| {
             let [away, other] = *[[0, 1], [1, 0]].choose(&mut rng).unwrap();
             let stops = [Cluster::kill, Cluster::cut_power];
@@ -82,7 +81,7 @@ fn a_briefly_paused_majority_ends_no_key_early_however_it_meets_the_third_node()
 #[test]
 fn a_node_that_a_paused_majority_outvotes_keeps_no_lead_over_it() -> Judgement {
     for seed in 0..10 {
-        let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, seed)?;
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let (paused, pause) = ([HostId(0), HostId(1)], SECOND / 2 + SECOND / 100 * seed as u32);
         paused.into_iter().for_each(|host| world.cluster.pause(host));
@@ -98,20 +97,20 @@ fn a_node_that_a_paused_majority_outvotes_keeps_no_lead_over_it() -> Judgement {
     Ok(())
 }
 
-/// The followers believe the stop before their leader does, and check an entry by their new time.
+/// The followers believe the stop before their leader does.
 #[test]
 fn no_key_ends_early_after_brief_power_cuts_of_all_machines() -> Judgement {
     let mut early = Vec::new();
     for seed in 0..12 {
-        let world = &mut World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, seed)?;
+        let world = &mut World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND + SECOND / 50 * (seed as u32 / 2))?;
-        world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
-        synchronise(world, false);
-        restart_all(world, |_, _| (), PAUSE / 2)?;
         let end = world.now() + MINUTE;
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         let answer = world.ask(leader, claim(), CALL_TIMEOUT)?;
         assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{answer:?}");
+        world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+        synchronise(world, false);
+        restart_all(world, |_, _| (), PAUSE / 2)?;
         world.run_for(3 * SECOND)?;
 
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
@@ -122,8 +121,8 @@ fn no_key_ends_early_after_brief_power_cuts_of_all_machines() -> Judgement {
         });
         synchronise(world, true);
         world.run_for(SECOND / 2)?;
-        put(world, "checked", MINUTE)?;
         world.cluster.network.heal();
+        put(world, "checked", MINUTE)?;
         if seed % 2 == 1 {
             world.cluster.kill(leader);
         }

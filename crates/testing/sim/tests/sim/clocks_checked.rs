@@ -6,18 +6,16 @@ use kore_commit::Message;
 use kore_model::{
     Batch, Expect, GeneratedId, Key, PartitionId, RaftGroupId, Request, RequestId, Response,
 };
-use kore_sim::{
-    CALL_TIMEOUT, Delivery, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
-};
+use kore_sim::{CALL_TIMEOUT, Delivery, HostId, Judgement, Packet, TABLE, World, wall_clock};
 
-use crate::leases::{HOUR, MINUTE, SECOND, put};
+use crate::leases::{HOUR, MINUTE, SECOND, put, without_ntp};
 
 const HOME: PartitionId = PartitionId(0);
 const AWAY: PartitionId = PartitionId(1);
 
 /// Returns a key on each of two partitions, whose leaders differ.
 fn two_partitions(seed: u64) -> Judgement<(World, [Key; 2])> {
-    let mut world = World::new(Shape::plain(3, 2), seed)?;
+    let mut world = World::new(without_ntp(3, 2), seed)?;
     world.run_for(3 * SECOND)?;
     assert_ne!(leader(&world, HOME), leader(&world, AWAY));
     let key_on = |partition| {
@@ -174,7 +172,7 @@ fn a_get_during_an_open_round_gets_a_round_of_its_own_at_once() -> Judgement {
 /// Of five replicas, one follower answers the second round, and the others answer only the first.
 #[test]
 fn a_get_is_not_served_by_a_quorum_of_which_some_answered_an_earlier_round() -> Judgement {
-    let mut shape = Shape::plain(5, 1);
+    let mut shape = without_ntp(5, 1);
     shape.settings.replicas = 5;
     let mut world = World::new(shape, 0)?;
     world.run_for(3 * SECOND)?;
@@ -236,7 +234,7 @@ fn a_batch_that_waits_for_a_check_of_the_time_holds_up_no_prepare() -> Judgement
 #[test]
 fn a_key_keeps_its_expiry_though_the_replica_that_ran_on_answers_last() -> Judgement {
     for seed in 0..40 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         world.cluster.isolate(HostId((leader.0 + 1) % 3));

@@ -1,15 +1,15 @@
 //! The monotonic clocks of a minority of the cluster run 2% fast, or jump.
 
-use kore_model::{Key, RaftGroupId, Request, Response};
-use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World};
+use kore_model::{Key, Request, Response};
+use kore_sim::{CALL_TIMEOUT, HostId, Judgement, TABLE, World};
 
 use crate::clocks_split::few_neighbours;
-use crate::leases::{MINUTE, SECOND, claim, has};
+use crate::leases::{MINUTE, SECOND, claim, has, lasts_a_minute, put, replicas, without_ntp};
 
 #[test]
 fn one_fast_clock_of_three_ends_no_key_early() -> Judgement {
     for host in 0..3 {
-        assert!(!ends_early(World::new(Shape::plain(3, 1), 0)?, &[HostId(host)])?);
+        assert!(!ends_early(World::new(without_ntp(3, 1), 0)?, &[HostId(host)])?);
     }
     Ok(())
 }
@@ -17,7 +17,7 @@ fn one_fast_clock_of_three_ends_no_key_early() -> Judgement {
 #[test]
 fn fast_clocks_on_a_minority_that_shares_its_partitions_end_no_key_early() -> Judgement {
     for (nodes, partitions, fast) in [(7, 5, 0..3), (7, 8, 1..4), (9, 5, 0..4)] {
-        let world = World::new(Shape::plain(nodes, partitions), 0)?;
+        let world = World::new(without_ntp(nodes, partitions), 0)?;
         assert!(!ends_early(world, &Vec::from_iter(fast.map(HostId)))?);
     }
     Ok(())
@@ -36,44 +36,40 @@ fn fast_clocks_on_a_minority_of_a_large_cluster_end_no_key_early() {
     assert!(!is_early, "known issue 3104");
 }
 
+/// The host is the leader, or one of its followers. Calls come as it jumps.
 #[test]
-fn a_jump_of_a_followers_monotonic_clock_ends_no_key_early() -> Judgement {
-    assert!(outlasts_a_jump(false)?);
+fn a_jump_of_one_monotonic_clock_changes_no_lifetime() -> Judgement {
+    let jumps = [SECOND / 4, 2 * SECOND, 30 * SECOND, 2 * MINUTE];
+    for (seed, jump) in (0..24).zip(jumps.into_iter().cycle()) {
+        let mut world = World::new(without_ntp(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        world.run_for(3 * SECOND)?;
+        world.cluster.jump_uptime(replicas(&world)[seed as usize % 3], jump);
+        if seed >= 12 {
+            put(&mut world, "after", 10 * SECOND)?;
+            world.run_for(11 * SECOND)?;
+            assert!(!has(&mut world, "after")?, "seed {seed}: the key outlived its TTL");
+        }
+        lasts_a_minute(&mut world, made, &answer)?;
+    }
     Ok(())
 }
 
+/// The batch has its check already, so only the stamp can keep the jump out of the log.
 #[test]
-#[should_panic(expected = "known issue 3151")]
-fn a_jump_of_a_leaders_monotonic_clock_ends_no_key_early() {
-    assert!(outlasts_a_jump(true).unwrap(), "known issue 3151");
-}
-
-#[test]
-#[should_panic(expected = "known issue 4100")]
-fn a_clock_that_gains_while_another_node_is_down_ends_no_key_early() {
-    let mut world = World::new(Shape::plain(3, 1), 0).unwrap();
-    world.run_for(3 * SECOND).unwrap();
-    world.call(claim(), CALL_TIMEOUT).unwrap();
-    world.cluster.kill(HostId(2));
-    world.run_for(40 * SECOND).unwrap();
-    assert!(has(&mut world, "lease").unwrap());
-    world.cluster.jump_uptime(HostId(0), MINUTE / 2);
-    // The simulator's own check of the other node's time would fail before the key ends.
-    world.cluster.jump_uptime(HostId(1), std::time::Duration::ZERO);
-    world.run_for(5 * SECOND).unwrap();
-    assert!(has(&mut world, "lease").unwrap(), "known issue 4100");
-}
-
-fn outlasts_a_jump(is_leader: bool) -> Judgement<bool> {
-    let mut world = World::new(Shape::plain(3, 1), 0)?;
-    world.run_for(3 * SECOND)?;
-    world.call(claim(), CALL_TIMEOUT)?;
-    world.run_for(3 * SECOND)?;
-    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-    let host = world.cluster.hosts().find(|&it| (it == leader) == is_leader).unwrap();
-    world.cluster.jump_uptime(host, 2 * MINUTE);
-    world.run_for(5 * SECOND)?;
-    has(&mut world, "lease")
+fn a_jump_of_a_leaders_clock_just_after_its_check_ends_no_key_early() -> Judgement {
+    for seed in 0..10 {
+        let mut world = World::new(without_ntp(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        world.call(claim(), CALL_TIMEOUT)?;
+        world.run_for(3 * SECOND)?;
+        crate::leases::begin_a_put(&mut world)?;
+        world.cluster.jump_uptime(replicas(&world)[0], 2 * MINUTE);
+        world.run_for(5 * SECOND)?;
+        assert!(has(&mut world, "lease")?, "seed {seed}");
+    }
+    Ok(())
 }
 
 fn ends_early(mut world: World, fast: &[HostId]) -> Judgement<bool> {

@@ -1,4 +1,4 @@
-//! Keys are put while the length of a stop is in doubt, and a second stop or a pause follows.
+//! The time is in doubt after a stop, so that nothing is served, or one key is after a pause.
 
 use std::time::Duration;
 
@@ -6,80 +6,75 @@ use kore_model::{
     Add, Batch, ClockState, Expect, Key, RaftGroupId, Request, RequestId, Response, Scan,
     ScanDetail, ScanView,
 };
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, TABLE, World};
 
 use crate::leases::{
-    self, HOUR, HOUR_MS, MINUTE, SECOND, accept, are_all, claim, has, keeps_time, lasts_a_minute,
-    pause_the_leader, put, reboot_two_of_three, restart_all, set_clocks, waits, with_a_key,
+    self, HOUR, HOUR_MS, MINUTE, SECOND, accept, are_all, claim, has, lasts_a_minute, put,
+    restart_all, serves_nothing, set_clocks, waits, without_ntp,
 };
 
+/// The nodes wait for an operator through restarts and a second stop. Some runs put the key just before
+/// the first stop, so that no majority has confirmed its time.
 #[test]
-fn an_add_does_not_keep_a_counter_from_ageing_by_a_stop() -> Judgement {
-    for add in [Add::unbounded(1), Add { floor: Some(0), ..Add::unbounded(1) }] {
-        let mut world = with_a_key()?;
-        let [older, newer] = ["older", "newer"].map(|name| Key::new(TABLE, name));
-        commit(&mut world, Batch::new().put_with_ttl(older.clone(), "1", 3 * MINUTE))?;
-        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
-        commit(&mut world, Batch::new().put_with_ttl(newer.clone(), "1", 2 * MINUTE))?;
-        for _ in 0..3 {
-            commit(&mut world, Batch::new().add(older.clone(), add).add(newer.clone(), add))?;
-        }
+fn a_key_ages_while_the_nodes_wait_for_an_operator() -> Judgement {
+    let waits: [fn(&mut World) -> Judgement; 3] = [
+        |world| world.run_for(20 * SECOND),
+        |world| restart_all(world, Cluster::kill, 20 * SECOND),
+        |world| restart_all(world, Cluster::cut_power, 20 * SECOND),
+    ];
+    for (seed, wait) in (0..12).zip(waits.into_iter().cycle()) {
+        let mut world = World::new(without_ntp(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        let end = world.now() + 2 * MINUTE;
+        put(&mut world, "lease", 2 * MINUTE)?;
+        world.run_for(if seed < 6 { 2 * SECOND } else { Duration::ZERO })?;
+        restart_all(&mut world, Cluster::cut_power, 10 * SECOND)?;
+        wait(&mut world)?;
+        assert!(serves_nothing(&mut world)?);
         accept(&mut world)?;
-        world.run_for(MINUTE)?;
-        assert!(!has(&mut world, "older")? && has(&mut world, "newer")?);
+        let mut get_at = |time| {
+            world.run_for(time - world.now())?;
+            world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)
+        };
+        assert_ne!(get_at(end - SECOND / 5)?, Response::Row(None), "seed {seed}: it went early");
+        let answer = get_at(end + SECOND)?;
+        assert!(!matches!(answer, Response::Row(Some(_))), "seed {seed}: it outlived its TTL");
+        assert!(seed >= 6 || answer == Response::Row(None), "seed {seed}: {answer:?}");
+        assert_eq!(get_at(end + 30 * SECOND)?, Response::Row(None), "seed {seed}");
     }
     Ok(())
 }
 
-/// One replica runs throughout. The next leader is that one, or one that has restarted.
+/// Two machines reboot while the third is up, but its node is down.
 #[test]
-fn a_key_that_is_put_in_doubt_ages_while_its_partition_has_no_leader() -> Judgement {
-    for seed in 0..10 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+fn a_machine_that_ran_throughout_ends_the_doubt_with_no_operator() -> Judgement {
+    for (seed, had_ntp) in (0..6).zip([false, true].into_iter().cycle()) {
+        let mut world = leases::reboot_beside_a_stopped_node(seed, had_ntp)?;
+        assert!(serves_nothing(&mut world)?);
+        world.cluster.start(HostId(2));
         world.run_for(3 * SECOND)?;
-        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-        let away = [HostId(0), HostId(1)];
-        away.into_iter().for_each(|host| world.cluster.kill(host));
-        world.run_for(30 * SECOND)?;
-        world.cluster.start(away[seed as usize % 2]);
         lasts_a_minute(&mut world, made, &answer)?;
     }
     Ok(())
 }
 
-/// The machines' uptimes have measured the gap.
 #[test]
-fn a_key_that_is_put_in_doubt_ages_while_every_process_is_stopped() -> Judgement {
-    let mut world = with_a_key()?;
-    restart_all(&mut world, Cluster::cut_power, 5 * MINUTE)?;
-    let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-    restart_all(&mut world, Cluster::kill, MINUTE / 2)?;
-    lasts_a_minute(&mut world, made, &answer)
-}
-
-/// "brief" ends in the second stop, and "counter" after it.
-#[test]
-fn a_key_that_is_put_in_doubt_is_not_found_after_a_gap_that_may_have_ended_it() -> Judgement {
-    let mut world = with_a_key()?;
-    restart_all(&mut world, Cluster::cut_power, 5 * MINUTE)?;
+fn an_add_does_not_show_a_counter_that_may_have_ended_in_a_pause() -> Judgement {
+    let mut world = World::new(without_ntp(3, 1), 0)?;
+    world.run_for(3 * SECOND)?;
     let (made, counter) = (world.now(), Key::new(TABLE, "counter"));
-    put(&mut world, "brief", MINUTE)?;
     commit(&mut world, Batch::new().put_with_ttl(counter.clone(), "1", 3 * MINUTE))?;
-    restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
-    assert!(waits(&mut world, "brief")?);
+    pause_all_and_accept(&mut world)?;
     for _ in 0..2 {
         commit(&mut world, Batch::new().add(counter.clone(), Add::unbounded(1)))?;
-        accept(&mut world)?;
-        assert!(waits(&mut world, "brief")?);
     }
-    keeps_time(&mut world)?;
     world.run_for(made + 3 * MINUTE - 2 * SECOND - world.now())?;
     assert!(has(&mut world, "counter")?);
     world.run_for(4 * SECOND)?;
     assert!(waits(&mut world, "counter")?);
     world.run_for(2 * MINUTE + 5 * SECOND)?;
-    assert!(!has(&mut world, "brief")? && !has(&mut world, "counter")?);
+    assert!(!has(&mut world, "counter")?);
     Ok(())
 }
 
@@ -151,14 +146,22 @@ fn others_pass_waiting_requests(view: ScanView) -> Judgement {
     Ok(())
 }
 
-/// One partition, whose key "late" was put between two stops in doubt, and may have ended in the second.
+/// One partition, whose key "late" may have ended in a pause of all machines.
 fn with_a_late_key() -> Judgement<World> {
-    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    let mut world = World::new(without_ntp(3, 1), 0)?;
     world.run_for(3 * SECOND)?;
-    restart_all(&mut world, Cluster::cut_power, 5 * MINUTE)?;
     put(&mut world, "late", MINUTE)?;
-    restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
-    Ok(world)
+    pause_all_and_accept(&mut world).map(|()| world)
+}
+
+fn pause_all_and_accept(world: &mut World) -> Judgement {
+    world.cluster.hosts().for_each(|host| world.cluster.pause(host));
+    world.run_for(2 * MINUTE)?;
+    world.cluster.hosts().for_each(|host| world.cluster.resume_machine(host, 2 * MINUTE));
+    set_clocks(world, 3, 0);
+    world.run_for(SECOND)?;
+    world.cluster.accept_clocks_after_pause(HostId(0));
+    world.run_for(2 * SECOND)
 }
 
 fn commit(world: &mut World, batch: Batch) -> Judgement {
@@ -167,150 +170,11 @@ fn commit(world: &mut World, batch: Batch) -> Judgement {
     answer.map(|it| assert!(matches!(it, Response::Final(Ok(_))), "{it:?}"))
 }
 
-/// The clocks make a second stop of a moment seem long: they were slow before it, or are fast after it.
-#[test]
-fn clocks_that_are_wrong_about_a_second_stop_end_no_key_early() -> Judgement {
-    for (before_ms, after_ms) in [(-120_000, 0), (0, HOUR_MS)] {
-        let mut world = with_a_key()?;
-        restart_all(&mut world, Cluster::cut_power, 5 * MINUTE)?;
-        let made = world.now();
-        put(&mut world, "lease", 3 * MINUTE)?;
-        set_clocks(&mut world, 3, before_ms);
-        world.run_for(3 * SECOND)?;
-        set_clocks(&mut world, 3, after_ms);
-        restart_all(&mut world, Cluster::cut_power, Duration::ZERO)?;
-        set_clocks(&mut world, 3, 0);
-        accept(&mut world)?;
-        assert!(has(&mut world, "lease")?);
-        world.run_for(made + 3 * MINUTE - 3 * SECOND - world.now())?;
-        let answer = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)?;
-        assert_ne!(answer, Response::Row(None));
-    }
-    Ok(())
-}
-
-/// Of the two wall clocks that are heard, one is slow by more than both stops. It may have been fast before.
-#[test]
-fn one_slow_clock_hides_no_second_stop() -> Judgement {
-    for seed in 0..4 {
-        let (does_return, first_error_ms) = (seed % 2 == 0, [-HOUR_MS, 20_000][seed as usize / 2]);
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        world.cluster.set_clock(HostId(0), first_error_ms);
-        reboot_two_of_three(&mut world, 2 * SECOND)?;
-        let made = world.now();
-        put(&mut world, "lease", MINUTE)?;
-        world.cluster.set_clock(HostId(0), -HOUR_MS);
-        reboot_two_of_three(&mut world, 10 * SECOND)?;
-        if does_return {
-            world.cluster.start(HostId(2));
-        }
-        world.run_for(made + 50 * SECOND - world.now())?;
-        assert!(has(&mut world, "lease")?, "the key went early");
-        world.run_for(made + MINUTE + 2 * SECOND - world.now())?;
-        assert!(waits(&mut world, "lease")?, "the key outlived its TTL");
-        world.run_for(12 * SECOND)?;
-        assert!(!has(&mut world, "lease")?);
-    }
-    Ok(())
-}
-
-/// It was fast by as much as the second stop, so the upper bound does not move.
-#[test]
-fn a_clock_that_was_fast_and_then_is_slow_hides_no_second_stop() -> Judgement {
-    for (seed, second_error_ms) in (0..4).zip([-HOUR_MS, -10_000].into_iter().cycle()) {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        world.cluster.set_clock(HostId(0), 10_000);
-        reboot_two_of_three(&mut world, 2 * SECOND)?;
-        let made = world.now();
-        put(&mut world, "lease", MINUTE)?;
-        world.cluster.set_clock(HostId(0), second_error_ms);
-        reboot_two_of_three(&mut world, 10 * SECOND)?;
-        world.run_for(made + 50 * SECOND - world.now())?;
-        assert!(has(&mut world, "lease")?, "the key went early");
-        world.run_for(made + MINUTE + 2 * SECOND - world.now())?;
-        assert!(waits(&mut world, "lease")?, "the key outlived its TTL");
-    }
-    Ok(())
-}
-
-/// As the leader wakes, its follower restarts and the last node returns. So the doubt ends before the pause is logged.
-#[test]
-fn a_pause_that_ends_with_the_doubt_prolongs_no_key() -> Judgement {
-    pause_until_the_doubt_ends(24, |_, _| ())?;
-    // With right clocks, two machines believe the stop at once.
-    pause_until_the_doubt_ends(8, |world, host| world.cluster.set_clock(host, 5000))
-}
-
-#[test]
-fn a_clock_that_was_fast_by_as_much_as_a_pause_in_doubt_prolongs_no_key() -> Judgement {
-    pause_until_the_doubt_ends(8, |world, host| world.cluster.set_clock(host, 15_000))
-}
-
-fn pause_until_the_doubt_ends(seeds: u64, at_first: fn(&mut World, HostId)) -> Judgement {
-    for seed in 0..seeds {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        at_first(&mut world, HostId(seed as usize % 2));
-        reboot_two_of_three(&mut world, 5 * SECOND)?;
-        let made = world.now();
-        put(&mut world, "lease", MINUTE)?;
-        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-        world.cluster.pause(leader);
-        world.run_for(15 * SECOND)?;
-        let follower = HostId(1 - leader.0);
-        world.cluster.kill(follower);
-        world.cluster.start(follower);
-        world.cluster.resume_machine(leader, 15 * SECOND);
-        world.cluster.start(HostId(2));
-        world.run_for(made + MINUTE - SECOND - world.now())?;
-        let get = || Request::Get(Key::new(TABLE, "lease"));
-        assert_ne!(world.call(get(), SECOND / 10)?, Response::Row(None), "the key went early");
-        world.run_for(3 * SECOND)?;
-        let lease = world.call(get(), SECOND / 10)?;
-        assert!(!matches!(lease, Response::Row(Some(_))), "the key outlived its TTL");
-    }
-    Ok(())
-}
-
-/// Wall clocks that are put right make the pause look like a part of the stop. Those that had NTP
-/// before the stop do not bound it at all.
-#[test]
-fn a_pause_in_doubt_prolongs_no_key_once_a_machine_that_ran_throughout_is_heard() -> Judgement {
-    for (had_ntp, restarts) in [(false, false), (false, true), (true, false)] {
-        let mut world = leases::reboot_beside_a_stopped_node(0, had_ntp)?;
-        let both = |world: &mut World, act: fn(&mut Cluster, HostId), then: Duration| {
-            (0..2).for_each(|host| act(&mut world.cluster, HostId(host)));
-            world.run_for(then)
-        };
-        let end = world.now() + MINUTE;
-        put(&mut world, "lease", MINUTE)?;
-        world.run_for(3 * SECOND)?;
-        both(&mut world, Cluster::pause_machine, 20 * SECOND)?;
-        both(&mut world, Cluster::resume, Duration::ZERO)?;
-        set_clocks(&mut world, if had_ntp { 0 } else { 2 }, 0);
-        world.run_for(5 * SECOND)?;
-        if restarts {
-            both(&mut world, Cluster::kill, SECOND)?;
-            both(&mut world, Cluster::start, 6 * SECOND)?;
-        }
-        world.cluster.start(HostId(2));
-        let get = || Request::Get(Key::new(TABLE, "lease"));
-        world.run_for(end - SECOND - world.now())?;
-        assert_ne!(world.call(get(), SECOND / 10)?, Response::Row(None), "the key went early");
-        world.run_for(3 * SECOND)?;
-        let lease = world.call(get(), SECOND / 10)?;
-        assert!(!matches!(lease, Response::Row(Some(_))), "the key outlived its TTL");
-    }
-    Ok(())
-}
-
 /// The woken node hears one peer's time before the others' clocks, and the difference is a short stop.
 #[test]
 fn one_paused_machine_does_not_end_the_doubt() -> Judgement {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(5, 2), seed)?;
+        let mut world = World::new(without_ntp(5, 2), seed)?;
         world.run_for(3 * SECOND)?;
         restart_all(&mut world, Cluster::cut_power, 40 * SECOND)?;
         for host in world.cluster.hosts() {
@@ -326,41 +190,17 @@ fn one_paused_machine_does_not_end_the_doubt() -> Judgement {
     Ok(())
 }
 
-/// The key ages by the pause, unless the leader logs a put by its old time as it wakes. It then waits.
-#[test]
-fn a_leader_that_is_paused_in_doubt_shows_no_key_long_after_its_ttl() -> Judgement {
-    for (seed, has_put) in (0..5).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        restart_all(&mut world, Cluster::cut_power, 2 * MINUTE)?;
-        let made = world.now();
-        put(&mut world, "lease", MINUTE)?;
-        if has_put {
-            leases::begin_a_put(&mut world)?;
-        }
-        pause_the_leader(&mut world, Duration::ZERO)?;
-        let mut get_at = |age| {
-            world.run_for(made + age - world.now())?;
-            world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 2)
-        };
-        assert_ne!(get_at(MINUTE - SECOND)?, Response::Row(None));
-        let answer = get_at(MINUTE + 2 * SECOND)?;
-        assert!(!matches!(answer, Response::Row(Some(_))), "{answer:?}");
-        assert!(has_put || answer == Response::Row(None), "{answer:?}");
-    }
-    Ok(())
-}
-
 /// The saved time is then behind the log's, which would stand still until the node's had reached it.
 #[test]
 fn a_thread_that_stalls_until_a_power_cut_prolongs_no_later_key() {
     let is_shown = |seed| -> Judgement<bool> {
-        let mut world = World::new(Shape::plain(1, 1), seed)?;
+        let mut world = World::new(without_ntp(1, 1), seed)?;
         world.run_for(3 * SECOND)?;
         world.cluster.stall_a_worker(HostId(0), MINUTE);
         world.run_for(20 * SECOND)?;
         world.call(claim(), SECOND)?;
         restart_all(&mut world, Cluster::cut_power, SECOND)?;
+        accept(&mut world)?;
         put(&mut world, "brief", SECOND)?;
         world.run_for(5 * SECOND)?;
         let answer = world.call(Request::Get(Key::new(TABLE, "brief")), SECOND)?;

@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use kore_model::{Key, Request, Response};
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, TABLE, World};
 
 use crate::leases::{
     HOUR_MS, MINUTE, SECOND, accept, claim, confirm_lifetimes, keeps_time, lasts_a_minute,
-    pause_the_leader, put, restart_all, set_clocks, synchronise,
+    pause_the_leader, put, restart_all, serves_nothing, set_clocks, synchronise, without_ntp,
 };
 
 /// The nodes that run throughout are heard later than the woken one.
 #[test]
 fn machines_that_take_their_time_from_a_paused_one_do_not_set_the_time_back() -> Judgement {
     for (seed, nodes) in (0..12).zip([3, 7].into_iter().cycle()) {
-        let mut world = World::new(Shape::plain(nodes, 1), seed)?;
+        let mut world = World::new(without_ntp(nodes, 1), seed)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         confirm_lifetimes(&mut world)?;
         reboot_beside_a_paused_machine(&mut world, HostId(seed as usize % 3))?;
@@ -25,33 +25,39 @@ fn machines_that_take_their_time_from_a_paused_one_do_not_set_the_time_back() ->
     Ok(())
 }
 
-/// The two are a majority of the partition, and commit by the paused one's time. In some runs that one restarts.
+/// The two are a majority of the partition, but a wall clock shows the pause. In some runs both restart.
 #[test]
-fn copies_of_a_paused_machines_time_shorten_no_lifetime() -> Judgement {
+fn a_paused_machine_and_a_copy_of_its_time_serve_nothing() -> Judgement {
     for seed in 0..18 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let paused = HostId(seed as usize % 3);
         reboot_beside_a_paused_machine(&mut world, paused)?;
         // Trust counts only two seconds after a start.
         world.run_for(2 * SECOND)?;
         world.cluster.trust_disk(HostId((paused.0 + 1) % 3));
-        world.run_for(SECOND)?;
-        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-        assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
-        world.run_for(if seed < 6 { SECOND / 2 } else { 6 * SECOND })?;
+        world.run_for(2 * SECOND)?;
+        assert!(serves_nothing_at(&mut world, paused)?, "seed {seed}");
         if seed >= 12 {
-            world.cluster.kill(paused);
-            world.cluster.start(paused);
+            for host in [paused, HostId((paused.0 + 1) % 3)] {
+                world.cluster.kill(host);
+                world.cluster.start(host);
+            }
             world.run_for(6 * SECOND)?;
+            assert!(serves_nothing_at(&mut world, paused)?, "seed {seed}");
         }
         world.cluster.network.heal();
-        world.run_for(made + MINUTE - SECOND - world.now())?;
-        let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
-        assert_ne!(lease, Response::Row(None), "the key went early");
-        assert_eq!(world.call(claim(), CALL_TIMEOUT)?, answer, "the ID ran twice");
+        world.run_for(5 * SECOND)?;
+        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
+        lasts_a_minute(&mut world, made, &answer)?;
     }
     Ok(())
+}
+
+fn serves_nothing_at(world: &mut World, host: HostId) -> Judgement<bool> {
+    let answer = world.call(Request::Get(Key::new(TABLE, "lease")), 2 * SECOND)?;
+    let says_so = world.cluster[host].process().is_some_and(|it| it.clocks.state.is_in_doubt());
+    Ok(says_so && !matches!(answer, Response::Row(_)))
 }
 
 #[test]
@@ -78,34 +84,6 @@ fn a_copy_of_a_paused_machines_time_stays_a_copy_if_all_wall_clocks_are_slow() {
         Ok(())
     });
     assert!(!is_shown);
-}
-
-/// The lifetime is older than the few seconds that a restart always takes for unconfirmed.
-#[test]
-fn a_paused_machine_and_its_copy_shorten_no_lifetime_if_both_restart() -> Judgement {
-    for seed in 0..6 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        let [paused, rebooted] = [0, 1].map(|it| HostId((seed as usize + it) % 3));
-        reboot_beside_a_paused_machine(&mut world, paused)?;
-        world.run_for(2 * SECOND)?;
-        world.cluster.trust_disk(rebooted);
-        world.run_for(SECOND)?;
-        let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-        assert!(matches!(answer, Response::Final(Ok(_))), "{answer:?}");
-        world.run_for(10 * SECOND)?;
-        for host in [paused, rebooted] {
-            world.cluster.kill(host);
-            world.cluster.start(host);
-        }
-        world.run_for(6 * SECOND)?;
-        world.cluster.network.heal();
-        world.run_for(made + MINUTE - SECOND - world.now())?;
-        let lease = world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?;
-        assert_ne!(lease, Response::Row(None), "the key went early");
-        assert_eq!(world.call(claim(), CALL_TIMEOUT)?, answer, "the ID ran twice");
-    }
-    Ok(())
 }
 
 /// Pauses one machine for 30 s, while enough to make a majority with it are off. Returns as they wake and
@@ -194,7 +172,7 @@ fn a_pause_of_all_machines_prolongs_a_key_by_no_more_than_the_pause() -> Judgeme
 
 fn is_late_by_at_most(pause: Duration, fault: fn(&mut World) -> Judgement) -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         put(&mut world, "lease", MINUTE)?;
         let end = world.now() + MINUTE;
         confirm_lifetimes(&mut world)?;
@@ -214,7 +192,7 @@ fn is_late_by_at_most(pause: Duration, fault: fn(&mut World) -> Judgement) -> Ju
 #[test]
 fn a_machine_that_overrules_a_woken_majority_ends_no_lifetime_early() -> Judgement {
     for (seed, do_both_reboot) in (0..10).zip([false, true].into_iter().cycle()) {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let [one, other, away] = [0, 1, 2].map(|it| HostId((seed as usize + it) % 3));
         [one, other].into_iter().for_each(|host| world.cluster.network.cut(host, away));
@@ -225,6 +203,7 @@ fn a_machine_that_overrules_a_woken_majority_ends_no_lifetime_early() -> Judgeme
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         world.run_for(3 * SECOND)?;
         if do_both_reboot {
+            set_clocks(&mut world, 3, 0);
             [one, other].into_iter().for_each(|host| world.cluster.cut_power(host));
             [one, other].into_iter().for_each(|host| world.cluster.start(host));
         } else {
@@ -247,7 +226,7 @@ fn a_machine_that_overrules_a_woken_majority_ends_no_lifetime_early() -> Judgeme
 #[test]
 fn no_key_is_found_late_if_the_operator_says_that_all_machines_were_paused() -> Judgement {
     for seed in 0..9 {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         put(&mut world, "older", 80 * SECOND)?;
         let older_end = world.now() + 80 * SECOND;
         confirm_lifetimes(&mut world)?;
@@ -289,7 +268,7 @@ fn no_key_is_found_late_if_the_operator_says_that_all_machines_were_paused() -> 
 #[test]
 fn no_key_is_found_late_if_all_machines_reboot_before_their_pause_is_named() -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         put(&mut world, "older", 3 * MINUTE)?;
         let older_end = world.now() + 3 * MINUTE;
         confirm_lifetimes(&mut world)?;
@@ -315,7 +294,8 @@ fn no_key_is_found_late_if_all_machines_reboot_before_their_pause_is_named() -> 
         assert!(!matches!(newer, Response::Row(Some(_))), "the newer key outlived its TTL");
         let older = get("older", older_end + 45 * SECOND)?;
         assert!(!matches!(older, Response::Row(Some(_))), "the key came back");
-        let (pause, stop) = (30 * SECOND, MINUTE);
+        // No replica has measured the time since the log's last entry, which came 5 s before the stop.
+        let (pause, stop) = (30 * SECOND, 5 * SECOND + MINUTE);
         assert_eq!(get("older", older_end + pause + stop)?, Response::Row(None));
         assert_eq!(get("newer", newer_end + stop)?, Response::Row(None));
     }
@@ -351,32 +331,11 @@ fn a_short_pause_and_a_short_stop_end_no_key_early() {
     assert!(is_alive(20 * SECOND), "the key went early");
 }
 
-#[test]
-fn no_key_is_found_late_if_a_named_pause_came_while_a_stop_was_in_doubt() -> Judgement {
-    for seed in 0..5 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
-        world.run_for(3 * SECOND)?;
-        restart_all(&mut world, Cluster::cut_power, MINUTE)?;
-        put(&mut world, "lease", 3 * MINUTE)?;
-        let end = world.now() + 3 * MINUTE;
-        pause_all(&mut world, 30 * SECOND)?;
-        set_clocks(&mut world, 3, 0);
-        world.run_for(5 * SECOND)?;
-        world.cluster.accept_clocks_after_pause(HostId(0));
-        let answer = get_at(&mut world, "lease", end - 3 * SECOND)?;
-        assert_ne!(answer, Response::Row(None), "the key went early");
-        let answer = get_at(&mut world, "lease", end + 2 * SECOND)?;
-        assert!(!matches!(answer, Response::Row(Some(_))), "the key outlived its TTL");
-        assert_eq!(get_at(&mut world, "lease", end + 35 * SECOND)?, Response::Row(None));
-    }
-    Ok(())
-}
-
 /// The clocks are put right by 10 s of the 30 before the stop, and by the rest in it.
 #[test]
 fn a_lead_that_is_a_part_of_the_pause_ends_no_key_early() {
     let is_alive = |error_ms| -> Judgement<bool> {
-        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        let mut world = World::new(without_ntp(3, 1), 0)?;
         world.run_for(3 * SECOND)?;
         pause_all(&mut world, 30 * SECOND)?;
         put(&mut world, "lease", 3 * MINUTE)?;
@@ -392,34 +351,13 @@ fn a_lead_that_is_a_part_of_the_pause_ends_no_key_early() {
     assert!(is_alive(-20_000).unwrap(), "the key went early");
 }
 
-/// The clocks are 5 s fast before the stop, and the pause comes while that is in doubt.
-#[test]
-fn a_lead_that_is_no_part_of_the_pause_prolongs_no_key() {
-    let is_found = |error_ms| -> Judgement<bool> {
-        let mut world = World::new(Shape::plain(3, 1), 0)?;
-        world.run_for(3 * SECOND)?;
-        set_clocks(&mut world, 3, error_ms);
-        world.run_for(5 * SECOND)?;
-        restart_all(&mut world, Cluster::cut_power, MINUTE)?;
-        put(&mut world, "lease", 3 * MINUTE)?;
-        let end = world.now() + 3 * MINUTE;
-        pause_all(&mut world, 30 * SECOND)?;
-        set_clocks(&mut world, 3, 0);
-        world.run_for(5 * SECOND)?;
-        world.cluster.accept_clocks_after_pause(HostId(0));
-        Ok(matches!(get_at(&mut world, "lease", end + 2 * SECOND)?, Response::Row(Some(_))))
-    };
-    assert!(!is_found(0).unwrap());
-    assert!(!is_found(5_000).unwrap(), "the key outlived its TTL");
-}
-
 /// The clocks stay slow until the reboot. Returns the ends of the keys from before and after the pause.
 fn pause_all_and_reboot(
     seed: u64,
     pause: Duration,
     stop: Duration,
 ) -> Judgement<(World, [Duration; 2])> {
-    let mut world = World::new(Shape::plain(3, 1), seed)?;
+    let mut world = World::new(without_ntp(3, 1), seed)?;
     put(&mut world, "older", 3 * MINUTE)?;
     let older_end = world.now() + 3 * MINUTE;
     confirm_lifetimes(&mut world)?;
@@ -450,7 +388,7 @@ fn is_shown_after(fault: fn(&mut World) -> Judgement) -> bool {
 }
 
 fn is_shown_in(seed: u64, fault: fn(&mut World) -> Judgement) -> Judgement<bool> {
-    let mut world = World::new(Shape::plain(3, 1), seed)?;
+    let mut world = World::new(without_ntp(3, 1), seed)?;
     put(&mut world, "lease", MINUTE)?;
     let end = world.now() + MINUTE;
     confirm_lifetimes(&mut world)?;
@@ -460,7 +398,6 @@ fn is_shown_in(seed: u64, fault: fn(&mut World) -> Judgement) -> Judgement<bool>
     Ok(matches!(answer, Response::Row(Some(_))))
 }
 
-/// With one node down, only the wall clocks can say which of the other two is right.
 #[test]
 fn a_paused_machine_that_wakes_with_a_fast_wall_clock_prolongs_no_key() -> Judgement {
     ends_on_time_in_a_tie(|world, paused| world.cluster.set_clock(paused, HOUR_MS), 0)
@@ -474,7 +411,7 @@ fn a_machine_that_is_paused_while_all_wall_clocks_are_wrong_prolongs_no_key() ->
 
 fn ends_on_time_in_a_tie(on_waking: fn(&mut World, HostId), error_ms: i64) -> Judgement {
     for seed in 0..9 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         confirm_lifetimes(&mut world)?;
@@ -491,6 +428,9 @@ fn ends_on_time_in_a_tie(on_waking: fn(&mut World, HostId), error_ms: i64) -> Ju
         }
         world.cluster.resume_machine(paused, 20 * SECOND);
         on_waking(&mut world, paused);
+        world.run_for(4 * SECOND)?;
+        assert!(serves_nothing(&mut world)?, "seed {seed}");
+        world.cluster.start(down);
         lasts_a_minute(&mut world, made, &answer)?;
     }
     Ok(())

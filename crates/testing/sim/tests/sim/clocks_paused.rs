@@ -9,14 +9,14 @@ use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wa
 
 use crate::leases::{
     self, HOUR, HOUR_MS, MINUTE, SECOND, an_hour_behind, claim, has, lasts_a_minute,
-    pause_the_leader, put, set_clocks,
+    pause_the_leader, put, set_clocks, with_tie_breakers, without_ntp,
 };
 
 /// With one node down, nobody can replace the paused leader, and it wakes to a batch.
 #[test]
 fn a_paused_machine_shortens_no_lifetime() -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(with_tie_breakers(), seed)?;
         put(&mut world, "before", 20 * SECOND)?;
         let leader = pause_the_leader(&mut world, 4 * SECOND)?;
         let (made, answer) = (world.now(), world.ask(leader, claim(), CALL_TIMEOUT)?);
@@ -30,7 +30,7 @@ fn a_paused_machine_shortens_no_lifetime() -> Judgement {
 #[test]
 fn a_paused_leader_that_dies_as_it_wakes_shortens_no_lifetime() -> Judgement {
     for (seed, notice) in (0..10).flat_map(|seed| [(seed, 4 * SECOND), (seed, Duration::ZERO)]) {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(with_tie_breakers(), seed)?;
         world.run_for(SECOND)?;
         let leader = pause_the_leader(&mut world, notice)?;
         let (woke, answer) = (world.now(), world.ask(leader, claim(), CALL_TIMEOUT)?);
@@ -49,7 +49,7 @@ fn a_leader_that_wakes_shows_no_key_that_expired_in_its_pause() -> Judgement {
     let id = RequestId::Generated(GeneratedId::new(wall_clock(MINUTE), PartitionId(0), 0));
     let batch = Batch::new().expect(key.clone(), Expect::Absent).delete(key.clone()).with_id(id);
     for request in [Request::Get(key), Request::Batch(batch)] {
-        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        let mut world = World::new(with_tie_breakers(), 0)?;
         put(&mut world, "before", 20 * SECOND)?;
         let leader = pause_the_leader(&mut world, 4 * SECOND)?;
         let answer = world.ask(leader, request, CALL_TIMEOUT)?;
@@ -62,7 +62,7 @@ fn a_leader_that_wakes_shows_no_key_that_expired_in_its_pause() -> Judgement {
 #[test]
 fn a_leader_that_was_paused_with_its_follower_shortens_no_lifetime() -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         let (_, made, answer) = claim_at_a_paused_majority(&mut world)?;
         lasts_a_minute_but_waits(&mut world, made, &answer)?;
     }
@@ -74,7 +74,7 @@ fn a_leader_that_was_paused_with_its_follower_shortens_no_lifetime() -> Judgemen
 #[test]
 fn a_leader_that_was_paused_with_its_follower_and_dies_shortens_no_lifetime() -> Judgement {
     for (seed, restarts) in (0..25).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         put(&mut world, "before", 80 * SECOND)?;
         world.run_for(5 * SECOND)?;
         let ([leader, follower], woke, answer) = claim_at_a_paused_majority(&mut world)?;
@@ -94,7 +94,7 @@ fn a_leader_that_was_paused_with_its_follower_and_dies_shortens_no_lifetime() ->
 #[test]
 fn a_known_pause_shortens_no_lifetime_though_the_clocks_claim_to_be_synchronised() -> Judgement {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         leases::synchronise(&mut world, true);
         let ([leader, _], woke, answer) = claim_at_a_paused_majority(&mut world)?;
         world.cluster.kill(leader);
@@ -139,7 +139,7 @@ fn accepting_the_clocks_in_a_majoritys_pause_shortens_no_lifetime() -> Judgement
 #[test]
 fn a_woken_leader_that_is_cut_off_and_dies_much_later_shortens_no_lifetime() -> Judgement {
     for seed in 0..6 {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         let ([leader, follower], woke) = (pause_a_majority(&mut world)?, world.now());
         let others =
             Vec::from_iter(world.cluster.hosts().filter(|&it| it != leader && it != follower));
@@ -166,7 +166,7 @@ fn a_woken_leader_that_is_cut_off_and_dies_much_later_shortens_no_lifetime() -> 
 #[test]
 fn a_woken_follower_that_restarts_alone_shortens_no_lifetime() -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         let ([leader, follower], woke, answer) = claim_at_a_paused_majority(&mut world)?;
         let replicas = world.cluster.map().placements[0].replicas.clone();
         let hosts = Vec::from_iter(replicas.iter().map(|&it| world.cluster.host_of(it)));
@@ -219,10 +219,10 @@ fn lasts_a_minute_and_at_most(
 #[test]
 fn one_paused_follower_prolongs_no_lifetime_though_the_leader_dies() -> Judgement {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(with_tie_breakers(), seed)?;
         world.run_for(3 * SECOND)?;
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-        let follower = HostId((leader.0 + 1 + seed as usize % 2) % 3);
+        let follower = leases::replicas(&world)[1 + seed as usize % 2];
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         world.run_for(SECOND / 20)?;
         world.cluster.pause(follower);
@@ -248,7 +248,7 @@ fn a_majority_that_was_paused_with_all_its_clocks_shows_no_expired_key_after_hal
 #[test]
 fn a_woken_majority_that_loses_power_at_once_shortens_no_lifetime() -> Judgement {
     for (seed, down) in (0..10).zip([Duration::ZERO, 5 * SECOND].into_iter().cycle()) {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         let (paused, woke, answer) = claim_at_a_paused_majority(&mut world)?;
         paused.into_iter().for_each(|host| world.cluster.cut_power(host));
         world.run_for(down)?;
@@ -262,7 +262,7 @@ fn a_woken_majority_that_loses_power_at_once_shortens_no_lifetime() -> Judgement
 fn a_woken_majority_with_synchronised_clocks_that_loses_power_at_once_ends_no_key_early()
 -> Judgement {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         leases::synchronise(&mut world, true);
         let (paused, woke, _) = claim_at_a_paused_majority(&mut world)?;
         paused.into_iter().for_each(|host| world.cluster.cut_power(host));
@@ -281,7 +281,7 @@ fn a_woken_majority_with_synchronised_clocks_that_loses_power_at_once_ends_no_ke
 #[test]
 fn a_pause_of_under_a_second_moves_no_expiry() -> Judgement {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(7, 1), seed)?;
+        let mut world = World::new(without_ntp(7, 1), seed)?;
         world.run_for(3 * SECOND)?;
         put(&mut world, "lease", HOUR)?;
         let get = Request::Get(Key::new(TABLE, "lease"));
@@ -300,7 +300,7 @@ fn a_pause_of_under_a_second_moves_no_expiry() -> Judgement {
 /// Each add gives the counter a new version. The delay must also come back from a checkpoint.
 #[test]
 fn a_counter_whose_deletion_is_delayed_keeps_the_delay_through_adds_and_restarts() -> Judgement {
-    let mut world = World::new(Shape { log_bytes: 16 << 10, ..Shape::plain(7, 1) }, 0)?;
+    let mut world = World::new(Shape { log_bytes: 16 << 10, ..without_ntp(7, 1) }, 0)?;
     leases::synchronise(&mut world, true);
     let (paused, woke, _) = claim_at_a_paused_majority(&mut world)?;
     paused.into_iter().for_each(|host| world.cluster.cut_power(host));
@@ -332,7 +332,7 @@ fn a_majority_whose_wall_clocks_show_its_pause_shows_no_expired_key() -> Judgeme
 }
 
 fn shows_an_expired_key(seed: u64, on_waking: fn(&mut World) -> Judgement) -> Judgement<bool> {
-    let mut world = World::new(Shape::plain(7, 1), seed)?;
+    let mut world = World::new(without_ntp(7, 1), seed)?;
     put(&mut world, "before", 20 * SECOND)?;
     let [leader, _] = pause_a_majority(&mut world)?;
     on_waking(&mut world)?;
@@ -345,10 +345,10 @@ fn shows_an_expired_key(seed: u64, on_waking: fn(&mut World) -> Judgement) -> Ju
 #[test]
 fn a_key_that_is_put_just_before_one_machine_is_paused_does_not_outlive_its_ttl() -> Judgement {
     for (seed, case) in (0..5).flat_map(|seed| (0..4).map(move |case| (seed, case))) {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(with_tie_breakers(), seed)?;
         world.run_for(3 * SECOND)?;
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-        let follower = HostId((leader.0 + 1) % 3);
+        let follower = leases::replicas(&world)[1];
         if case == 0 || case == 3 {
             world.cluster.kill(follower);
             world.run_for(SECOND)?;
@@ -374,10 +374,10 @@ fn a_key_that_is_put_just_before_one_machine_is_paused_does_not_outlive_its_ttl(
 #[test]
 fn a_key_that_a_running_follower_checked_expires_on_time_after_its_leaders_pause() -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(with_tie_breakers(), seed)?;
         world.run_for(3 * SECOND)?;
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-        world.cluster.kill(HostId((leader.0 + 1) % 3));
+        world.cluster.kill(leases::replicas(&world)[1]);
         world.run_for(SECOND)?;
         put(&mut world, "lease", MINUTE)?;
         world.cluster.pause(leader);
@@ -396,7 +396,7 @@ fn a_key_that_a_running_follower_checked_expires_on_time_after_its_leaders_pause
 #[test]
 fn a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies() -> Judgement {
     for seed in 0..20 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(with_tie_breakers(), seed)?;
         world.run_for(3 * SECOND)?;
         put(&mut world, "lease", 20 * SECOND)?;
         leases::begin_a_put(&mut world)?;
@@ -413,7 +413,7 @@ fn a_paused_leader_shows_no_expired_key_though_the_follower_that_checked_it_dies
 /// Each pause leaves a key in doubt for an hour.
 #[test]
 fn a_key_that_is_put_between_two_pauses_does_not_wait() -> Judgement {
-    let mut world = World::new(Shape::plain(7, 1), 0)?;
+    let mut world = World::new(without_ntp(7, 1), 0)?;
     let put_as_they_wake = |world: &mut World, name: &'static str| {
         let ([leader, _], id) = (pause_a_majority(world)?, RequestId::undated(name.into(), HOUR));
         let batch = Batch::new().put_with_ttl(Key::new(TABLE, name), "", HOUR).with_id(id);
@@ -454,7 +454,7 @@ fn a_reboot_of_one_machine_between_two_cuts_moves_no_expiry() -> Judgement {
             other => panic!("the key got {other:?}"),
         }
     };
-    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    let mut world = World::new(without_ntp(3, 1), 0)?;
     world.run_for(3 * SECOND)?;
     world.cluster.isolate(b);
     world.run_for(3 * SECOND)?;

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use kore_model::{ClockState, Key, RaftGroupId, Request, Response};
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Ntp, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World};
 
 use crate::leases::{
-    HOUR, MINUTE, MONTH_MS, SECOND, accept, are_all, claim, has, put, restart_all, set_clocks,
+    HOUR, MINUTE, MONTH_MS, SECOND, accept, are_all, claim, put, restart_all, serves_nothing,
+    set_clocks, without_ntp,
 };
 
 fn lease_at(world: &mut World, time: Duration) -> Judgement<Response> {
@@ -19,7 +20,7 @@ fn lease_at(world: &mut World, time: Duration) -> Judgement<Response> {
 fn a_pause_of_all_machines_just_before_a_power_cut_ends_no_key_early() -> Judgement {
     let cases = [(SECOND * 4 / 5, true), (SECOND * 4 / 5, false), (2 * SECOND, false)];
     for (seed, (pause, is_put_right)) in (0..15).zip(cases.into_iter().cycle()) {
-        let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, seed)?;
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         world.cluster.hosts().for_each(|host| world.cluster.pause_machine(host));
@@ -54,8 +55,11 @@ fn pause_one_while_the_others_reboot(world: &mut World, error_ms: i64) -> Judgem
 #[test]
 fn unsynchronised_machines_that_reboot_during_a_pause_show_no_expired_key() -> Judgement {
     for (seed, error_ms) in (0..9).zip([0, MONTH_MS, -MONTH_MS].into_iter().cycle()) {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         let end = pause_one_while_the_others_reboot(&mut world, error_ms)?;
+        assert!(serves_nothing(&mut world)?, "seed {seed}");
+        set_clocks(&mut world, 3, 0);
+        accept(&mut world)?;
         assert_ne!(lease_at(&mut world, end - SECOND)?, Response::Row(None), "it went early");
         let lease = lease_at(&mut world, end + SECOND / 2)?;
         assert!(!matches!(lease, Response::Row(Some(_))), "seed {seed}: it outlived its TTL");
@@ -67,12 +71,12 @@ fn unsynchronised_machines_that_reboot_during_a_pause_show_no_expired_key() -> J
 #[test]
 fn accepting_the_clocks_ends_the_doubt_in_a_lone_machines_time_and_no_key_early() -> Judgement {
     for seed in 0..5 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         pause_one_while_the_others_reboot(&mut world, 0)?;
         assert!(are_all(&world, ClockState::Unconfirmed));
+        accept(&mut world)?;
         put(&mut world, "lease", MINUTE)?;
         let end = world.now() + MINUTE;
-        accept(&mut world)?;
         assert_ne!(lease_at(&mut world, end - SECOND / 5)?, Response::Row(None), "it went early");
         assert_eq!(lease_at(&mut world, end + SECOND)?, Response::Row(None));
     }
@@ -82,7 +86,7 @@ fn accepting_the_clocks_ends_the_doubt_in_a_lone_machines_time_and_no_key_early(
 /// A went on with B alone, and has been off while B and C rebooted in turn.
 #[test]
 fn a_machine_that_returns_after_its_companion_has_rebooted_prolongs_no_key() -> Judgement {
-    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    let mut world = World::new(without_ntp(3, 1), 0)?;
     let [a, b, c] = [0, 1, 2].map(HostId);
     put(&mut world, "lease", MINUTE)?;
     let end = world.now() + MINUTE;
@@ -106,7 +110,7 @@ fn a_machine_that_returns_after_its_companion_has_rebooted_prolongs_no_key() -> 
 #[test]
 fn a_pause_of_the_leader_alone_moves_no_expiry_though_its_quorum_changes() -> Judgement {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
         let [checker, other] = [1, 2].map(|it| HostId((leader.0 + it) % 3));
@@ -121,22 +125,6 @@ fn a_pause_of_the_leader_alone_moves_no_expiry_though_its_quorum_changes() -> Ju
         world.cluster.resume(leader);
         world.run_for(3 * SECOND)?;
         assert_eq!(Some(world.call(get, CALL_TIMEOUT)?), before, "seed {seed}");
-    }
-    Ok(())
-}
-
-/// The oracle learns of a doubt from the system worker, and must not take its silence for the end.
-#[test]
-fn a_key_that_is_put_in_a_doubt_is_judged_by_it_while_any_worker_is_stalled() -> Judgement {
-    for seed in 0..10 {
-        let mut world = World::new(Shape::plain(1, 1), seed)?;
-        world.run_for(SECOND)?;
-        restart_all(&mut world, Cluster::cut_power, 3 * SECOND)?;
-        world.cluster.stall_a_worker(HostId(0), 5 * SECOND);
-        world.run_for(2 * SECOND)?;
-        put(&mut world, "lease", SECOND)?;
-        assert!(has(&mut world, "lease")?);
-        world.recover_and_judge()?;
     }
     Ok(())
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use kore_model::{Key, NodeId, Request, Response};
 use kore_sim::{CALL_TIMEOUT, HostId, Judgement, Shape, TABLE, World, wall_clock};
 
-use crate::leases::{MINUTE, SECOND, claim};
+use crate::leases::{MINUTE, SECOND, claim, without_ntp};
 
 pub fn few_neighbours() -> Shape {
-    Shape { has_few_neighbours: true, ..Shape::plain(9, 5) }
+    Shape { has_few_neighbours: true, ..without_ntp(9, 5) }
 }
 
 /// The smallest set of hosts that has the `needed` nodes, and in which each has most of its votes.
@@ -73,7 +73,7 @@ fn spread(world: &World) -> Duration {
 #[should_panic(expected = "known issue 3003")]
 fn a_paused_neighbourhood_comes_to_agree_with_neighbours_whose_votes_are_tied() {
     let spread_after_the_pause = |has_few_neighbours: bool| -> Judgement<Duration> {
-        let mut world = World::new(Shape { has_few_neighbours, ..Shape::plain(11, 5) }, 0)?;
+        let mut world = World::new(Shape { has_few_neighbours, ..without_ntp(11, 5) }, 0)?;
         world.run_for(3 * SECOND)?;
         let paused = neighbourhood_behind_ties(&world).expect("this shape has one");
         paused.iter().for_each(|&host| world.cluster.pause(host));
@@ -130,7 +130,7 @@ fn wake_a_neighbourhood(before_healing: fn(&mut World, &[HostId]) -> Judgement) 
 #[test]
 fn a_paused_majority_that_loses_a_disk_ends_no_lifetime_early() -> Judgement {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let [kept, wiped, awake] = [0, 1, 2].map(HostId);
         [kept, wiped].into_iter().for_each(|host| world.cluster.network.cut(host, awake));
@@ -161,7 +161,7 @@ fn a_node_that_is_paused_with_the_clone_of_another_and_reboots_ends_no_lifetime_
 
 /// One node and the clone are paused, and then confirm a claim. The original and the third ran on.
 fn ends_early_beside_a_clone(seed: u64, reboots: bool) -> Judgement<bool> {
-    let mut world = World::new(Shape { has_identity_faults: true, ..Shape::plain(3, 1) }, seed)?;
+    let mut world = World::new(Shape { has_identity_faults: true, ..without_ntp(3, 1) }, seed)?;
     world.run_for(3 * SECOND)?;
     let [original, paused, loyal] = [0, 1, 2].map(HostId);
     let clone = world.cluster.start_clone(original);
@@ -210,7 +210,7 @@ fn ends_early_after_a_pause(
 fn a_paused_majority_shortens_no_lifetime_though_one_of_it_comes_back_with_an_old_disk() -> Judgement
 {
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let [forgets, other, ran_on] = [0, 1, 2].map(HostId);
         let copy = world.cluster.copy_disk(forgets);
@@ -242,7 +242,7 @@ fn a_paused_majority_takes_the_time_of_a_node_that_ran_throughout() {
 
 fn pause_all_but_one() -> Judgement {
     for (nodes, seed) in [3, 5, 7].into_iter().flat_map(|it| (0..4).map(move |seed| (it, seed))) {
-        let mut world = World::new(Shape::plain(nodes, 1), seed)?;
+        let mut world = World::new(without_ntp(nodes, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let end = world.now() + MINUTE;
         world.call(claim(), CALL_TIMEOUT)?;

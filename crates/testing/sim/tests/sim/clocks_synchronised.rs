@@ -5,17 +5,17 @@ use std::time::Duration;
 use kore_model::{
     Batch, ClockState, GeneratedId, Key, PRODUCERS, PartitionId, Request, RequestId, Response,
 };
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, SimRng, TABLE, World, wall_clock};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, SimRng, TABLE, World, wall_clock};
 
 use crate::leases::{
-    HOUR, HOUR_MS, MINUTE, SECOND, are_all, claim, has, keeps_time, lasts_a_minute, put,
-    restart_all, set_clocks, synchronise, waits,
+    HOUR, HOUR_MS, MINUTE, SECOND, accept, are_all, claim, has, keeps_time, lasts_a_minute, put,
+    restart_all, serves_nothing, set_clocks, synchronise, without_ntp,
 };
 
 const WEEKEND: Duration = Duration::from_secs(60 * 3600);
 
 fn synchronised(seed: u64) -> Judgement<World> {
-    let mut shape = Shape::plain(3, 2);
+    let mut shape = without_ntp(3, 2);
     shape.settings.id_window = MINUTE;
     let mut world = World::new(shape, seed)?;
     synchronise(&mut world, true);
@@ -142,9 +142,10 @@ fn a_stop_of_seconds_is_in_doubt_unless_a_majority_was_synchronised_at_both_ends
         // Only the first of these has the status say to wait for NTP.
         let doubt = if before >= 2 { ClockState::Behind } else { ClockState::Unconfirmed };
         assert!(are_all(&world, if is_in_doubt { doubt } else { ClockState::Following }));
-        assert!(!is_in_doubt || waits(&mut world, "lease")?);
-        // It waits no longer than the rest of its TTL.
-        world.run_for(if is_in_doubt { 10 * SECOND } else { Duration::ZERO })?;
+        if is_in_doubt {
+            assert!(serves_nothing(&mut world)?);
+            accept(&mut world)?;
+        }
         assert_eq!(
             world.call(Request::Get(Key::new(TABLE, "lease")), SECOND / 10)?,
             Response::Row(None)
@@ -153,7 +154,7 @@ fn a_stop_of_seconds_is_in_doubt_unless_a_majority_was_synchronised_at_both_ends
     Ok(())
 }
 
-/// The machines boot with no NTP. Keys from before the stop and from the doubt each end on time.
+/// The machines boot with no NTP.
 #[test]
 fn a_stop_is_counted_once_the_clocks_have_synchronised() -> Judgement {
     let mut world = synchronised(0)?;
@@ -161,11 +162,11 @@ fn a_stop_is_counted_once_the_clocks_have_synchronised() -> Judgement {
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
     synchronise(&mut world, false);
     restart_all(&mut world, Cluster::cut_power, WEEKEND)?;
-    let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
-    assert!(waits(&mut world, "older")?);
+    assert!(serves_nothing(&mut world)?);
     synchronise(&mut world, true);
     world.run_for(2 * SECOND)?;
     assert!(are_all(&world, ClockState::Following) && !has(&mut world, "older")?);
+    let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
     lasts_a_minute(&mut world, made, &answer)
 }
 
@@ -198,7 +199,7 @@ fn synchronised_clocks_that_had_jumped_back_before_a_stop_do_not_count_it() -> J
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
     set_clocks(&mut world, 3, 0);
     restart_all(&mut world, Cluster::cut_power, SECOND)?;
-    assert!(are_all(&world, ClockState::Unconfirmed) && has(&mut world, "lease")?);
+    assert!(are_all(&world, ClockState::Unconfirmed) && serves_nothing(&mut world)?);
     Ok(())
 }
 

@@ -1,9 +1,11 @@
-//! No clock shows some of the time that has passed. Most of these are open bugs.
+//! No clock shows some of the time that has passed.
 
 use kore_model::{ClockState, Key, Request, Response};
-use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Ntp, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, Shape, TABLE, World};
 
-use crate::leases::{MINUTE, SECOND, claim, has, lasts_a_minute, put, restart_all, set_clocks};
+use crate::leases::{
+    MINUTE, SECOND, claim, has, lasts_a_minute, put, restart_all, set_clocks, without_ntp,
+};
 
 fn lease(world: &mut World) -> Judgement<Response> {
     world.call(Request::Get(Key::new(TABLE, "lease")), SECOND)
@@ -12,7 +14,7 @@ fn lease(world: &mut World) -> Judgement<Response> {
 /// With no battery, a clock goes on from the time at which its machine stopped.
 #[test]
 fn clocks_that_come_back_behind_show_no_expired_key_before_ntp_answers() -> Judgement {
-    let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, 0)?;
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
     put(&mut world, "lease", MINUTE / 2)?;
     put(&mut world, "longer", 5 * MINUTE)?;
     world.run_for(3 * SECOND)?;
@@ -25,10 +27,10 @@ fn clocks_that_come_back_behind_show_no_expired_key_before_ntp_answers() -> Judg
     Ok(())
 }
 
-/// A short stop that is merely unconfirmed would leave the cluster healthy.
+/// The status then says to wait, and not to accept the clocks.
 #[test]
-fn nodes_report_that_every_older_key_waits_for_ntp_after_a_short_stop() -> Judgement {
-    let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(3, 1) }, 0)?;
+fn nodes_report_that_they_wait_for_ntp_after_a_short_stop() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
     put(&mut world, "lease", 5 * MINUTE)?;
     world.run_for(3 * SECOND)?;
     world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
@@ -45,24 +47,23 @@ fn nodes_report_that_every_older_key_waits_for_ntp_after_a_short_stop() -> Judge
 
 /// The clocks come back behind on machines that have never had NTP.
 #[test]
-#[should_panic(expected = "known issue 1610")]
 fn no_expired_key_is_shown_after_a_stop_that_the_wall_clocks_leave_out() {
     let story = || {
-        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        let mut world = World::new(without_ntp(3, 1), 0)?;
         put(&mut world, "lease", MINUTE / 2)?;
         world.run_for(3 * SECOND)?;
         set_clocks(&mut world, 3, -60_000);
         restart_all(&mut world, Cluster::cut_power, MINUTE)?;
         lease(&mut world)
     };
-    assert!(!matches!(story().unwrap(), Response::Row(Some(_))), "known issue 1610");
+    assert!(!matches!(story().unwrap(), Response::Row(_)));
 }
 
 /// Only the keys from before an outage may be deleted later by it.
 #[test]
 fn a_put_that_waits_for_a_rebooted_replica_to_be_trusted_expires_on_time() -> Judgement {
     for seed in 0..3 {
-        let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(5, 1) }, seed)?;
+        let mut world = World::new(Shape::plain(5, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let holders = Vec::from_iter(world.cluster.map().placements[0].holders());
         let [frozen, rebooted, lost] =
@@ -88,7 +89,7 @@ fn a_put_that_waits_for_a_rebooted_replica_to_be_trusted_expires_on_time() -> Ju
 #[should_panic(expected = "known issue 1613")]
 fn a_key_that_is_put_just_before_its_replicas_reboot_is_deleted_on_time() {
     let story = || {
-        let mut world = World::new(Shape { ntp: Ntp::Everywhere, ..Shape::plain(7, 1) }, 0)?;
+        let mut world = World::new(Shape::plain(7, 1), 0)?;
         world.run_for(3 * SECOND)?;
         put(&mut world, "lease", MINUTE)?;
         let (end, holders) = (world.now() + MINUTE, world.cluster.map().placements[0].holders());

@@ -1,15 +1,15 @@
 //! A scan gives expiry times by which a copy ends no row early, or says that they are in doubt.
 
-use kore_model::{RaftGroupId, Request, Response, Scan};
-use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, Shape, TABLE, World, wall_clock};
+use kore_model::{Request, Response, Scan};
+use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, TABLE, World, wall_clock};
 
-use crate::leases::{HOUR, SECOND, put, reboot_beside_a_stopped_node, restart_all, synchronise};
+use crate::leases::{HOUR, SECOND, put, restart_all, synchronise, without_ntp};
 
 #[test]
 #[should_panic(expected = "known issue 1112")]
 fn a_key_that_is_put_between_a_pause_and_a_power_cut_is_not_scanned_with_an_early_expiry() {
     let story = || -> Judgement {
-        let (mut world, pause) = (World::new(Shape::plain(3, 1), 0)?, 5 * SECOND);
+        let (mut world, pause) = (World::new(without_ntp(3, 1), 0)?, 5 * SECOND);
         synchronise(&mut world, true);
         world.run_for(3 * SECOND)?;
         world.cluster.hosts().for_each(|host| world.cluster.pause(host));
@@ -29,25 +29,4 @@ fn a_key_that_is_put_between_a_pause_and_a_power_cut_is_not_scanned_with_an_earl
         Ok(())
     };
     story().unwrap();
-}
-
-/// NTP answers at one or both of the rebooted machines, and the third then ends the doubt.
-#[test]
-fn a_key_that_is_put_in_a_doubt_is_scanned_with_its_true_expiry_once_the_stop_is_measured()
--> Judgement {
-    for (seed, had_ntp) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let mut world = reboot_beside_a_stopped_node(seed, had_ntp)?;
-        let end = wall_clock(world.now() + HOUR - SECOND);
-        put(&mut world, "lease", HOUR)?;
-        let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-        synchronise(&mut world, true);
-        world.cluster[HostId(1 - leader.0)].is_clock_synchronised = !had_ntp;
-        world.run_for(3 * SECOND)?;
-        world.cluster.start(HostId(2));
-        world.run_for(10 * SECOND)?;
-        let scan = Request::Scan(Scan::new(TABLE).live().into());
-        let Response::Scanned(page) = world.call(scan, CALL_TIMEOUT)? else { panic!("no page") };
-        assert!(page.rows[0].row.expires >= Some(end), "{had_ntp}: {page:?} ends before {end:?}");
-    }
-    Ok(())
 }

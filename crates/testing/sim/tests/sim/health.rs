@@ -79,27 +79,25 @@ fn a_follower_that_answers_but_takes_no_entries_shows() -> Judgement {
     recovers(&mut world)
 }
 
-/// An operator who waits for health after a start must not miss the doubt.
+/// An operator who waits for health after a start must not miss the doubt, or take it for a lost leader.
 #[test]
 fn a_long_stop_in_doubt_shows_from_the_first_moment() -> Judgement {
     let mut world = healthy(3)?;
-    crate::leases::restart_all(&mut world, kore_sim::Cluster::cut_power, 3600 * SECOND)?;
-    // Processes that restart on running machines serve within a second.
-    world.cluster.hosts().for_each(|host| world.cluster.kill(host));
-    for host in [A, B, C] {
-        world.cluster.start(host);
-        world.run_for(Duration::from_millis(100))?;
-    }
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    leases::synchronise(&mut world, false);
+    world.cluster.hosts().for_each(|host| world.cluster.start(host));
     let end = world.now() + LONG;
-    // This health leaves the clocks out.
-    while !health(&mut world).is_healthy() {
-        assert!(world.now() < end, "it never served");
+    while world.now() < end {
+        assert!(!health(&mut world).is_healthy());
         world.run_for(Duration::from_millis(10))?;
     }
-    let leader = world.cluster.leaders(GROUP)[0];
-    let clocks = world.cluster[leader].process().expect("it runs").clocks;
-    assert_eq!(clocks.state, kore_model::ClockState::Unconfirmed);
-    Ok(())
+    let causes = causes(&mut world);
+    assert!(
+        causes.iter().all(|it| matches!(it, ProblemCause::ClocksDisagree { .. })),
+        "{causes:?}"
+    );
+    leases::accept(&mut world)?;
+    recovers(&mut world)
 }
 
 #[test]
@@ -117,14 +115,14 @@ fn a_node_that_is_stopping_shows() -> Judgement {
 fn a_key_whose_end_is_in_doubt_shows_while_it_waits() -> Judgement {
     let mut have_waited = false;
     for seed in 0..10 {
-        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        let mut world = World::new(leases::with_tie_breakers(), seed)?;
         world.run_for(3 * SECOND)?;
         leases::put(&mut world, "lease", MINUTE)?;
         leases::begin_a_put(&mut world)?;
         let end = world.now() + MINUTE;
         leases::pause_the_leader(&mut world, Duration::ZERO)?;
         world.run_for(5 * SECOND)?;
-        leases::set_clocks(&mut world, 3, 0);
+        leases::set_clocks(&mut world, 5, 0);
         world.cluster.hosts().for_each(|host| world.cluster.start(host));
         for at in [end - 5 * SECOND, end + 5 * SECOND, end + 35 * SECOND] {
             world.run_for(at - world.now())?;
@@ -364,6 +362,7 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
     };
     NodeStatus {
         node: node(world, host),
+        clocks: world.cluster[host].process().map(|it| it.clocks).unwrap_or_default(),
         synced_map_version: workers.iter().find_map(|it| it.synced_map_version).unwrap_or(0),
         replicas: world.cluster.status(host).into_iter().map(replica).collect(),
         disk_is_hung: any(|it| it.disk_is_hung),

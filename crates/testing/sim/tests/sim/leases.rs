@@ -7,7 +7,8 @@ use kore_model::{
     Response, Timestamp,
 };
 use kore_sim::{
-    CALL_TIMEOUT, Cluster, Delivery, HostId, Judgement, Packet, Shape, TABLE, World, wall_clock,
+    CALL_TIMEOUT, Cluster, Delivery, HostId, Judgement, Ntp, Packet, Shape, TABLE, World,
+    wall_clock,
 };
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -15,6 +16,10 @@ pub const MINUTE: Duration = Duration::from_secs(60);
 pub const HOUR: Duration = Duration::from_secs(3600);
 pub const HOUR_MS: i64 = 3_600_000;
 pub const MONTH_MS: i64 = 30 * 24 * HOUR_MS;
+
+pub fn without_ntp(nodes: u32, partitions: u32) -> Shape {
+    Shape { ntp: Ntp::Absent, ..Shape::plain(nodes, partitions) }
+}
 
 pub fn accept(world: &mut World) -> Judgement {
     world.run_for(SECOND)?;
@@ -47,11 +52,25 @@ pub fn await_a_check(world: &mut World) -> Judgement {
     Ok(())
 }
 
+/// The hosts of the first partition's replicas, from its leader on.
+pub fn replicas(world: &World) -> [HostId; 3] {
+    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
+    let holders = world.cluster.map().placements[0].holders();
+    let hosts = Vec::from_iter(holders.map(|node| world.cluster.host_of(node)));
+    let at = hosts.iter().position(|&it| it == leader).expect("the leader has a replica");
+    [0, 1, 2].map(|it| hosts[(at + it) % 3])
+}
+
+/// One partition, and two more nodes. Their clocks decide between two replicas while the third is down.
+pub fn with_tie_breakers() -> Shape {
+    without_ntp(5, 1)
+}
+
 /// Kills a follower, and after `notice` pauses the leader's machine for 30 s. Returns the leader,
 /// which has just woken.
 pub fn pause_the_leader(world: &mut World, notice: Duration) -> Judgement<HostId> {
-    let leader = world.cluster.leaders(RaftGroupId(0).into())[0];
-    world.cluster.kill(HostId((leader.0 + 1) % 3));
+    let [leader, follower, _] = replicas(world);
+    world.cluster.kill(follower);
     world.run_for(notice)?;
     world.cluster.pause(leader);
     world.run_for(30 * SECOND)?;
@@ -73,7 +92,7 @@ pub fn reboot_two_of_three(world: &mut World, down: Duration) -> Judgement {
 /// Two of three machines are off for 30 s, and serve again with no NTP. The third runs throughout, but
 /// its node is down.
 pub fn reboot_beside_a_stopped_node(seed: u64, had_ntp: bool) -> Judgement<World> {
-    let (mut world, rebooted) = (World::new(Shape::plain(3, 1), seed)?, [HostId(0), HostId(1)]);
+    let (mut world, rebooted) = (World::new(without_ntp(3, 1), seed)?, [HostId(0), HostId(1)]);
     synchronise(&mut world, had_ntp);
     world.run_for(3 * SECOND)?;
     world.cluster.kill(HostId(2));
@@ -98,7 +117,7 @@ pub fn confirm_lifetimes(world: &mut World) -> Judgement {
 
 /// Seven nodes whose time can be set forward, and still not be ahead of the truth.
 pub fn an_hour_behind(seed: u64) -> Judgement<World> {
-    let mut world = World::new(Shape::plain(7, 1), seed)?;
+    let mut world = World::new(without_ntp(7, 1), seed)?;
     set_clocks(&mut world, 7, -HOUR_MS);
     world.run_for(3 * SECOND)?;
     accept(&mut world)?;
@@ -129,7 +148,7 @@ pub fn keeps_time(world: &mut World) -> Judgement {
 }
 
 pub fn with_a_key() -> Judgement<World> {
-    let mut shape = Shape::plain(3, 2);
+    let mut shape = without_ntp(3, 2);
     shape.settings.id_window = 60 * SECOND;
     let mut world = World::new(shape, 0)?;
     put(&mut world, "before", HOUR)?;
@@ -165,6 +184,17 @@ pub fn put_dated(
         .call(Request::Batch(batch.with_id(RequestId::Generated(generated_id))), CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(())
+}
+
+/// Whether the cluster takes neither a put nor a get of a key with no TTL, and each node says why.
+pub fn serves_nothing(world: &mut World) -> Judgement<bool> {
+    let (key, id) =
+        (Key::new(TABLE, "plain"), RequestId::undated(world.history.next_id().label(0), HOUR));
+    let put = Request::Batch(Batch::new().put(key.clone(), "").with_id(id));
+    let answers = [world.call(put, 2 * SECOND)?, world.call(Request::Get(key), 2 * SECOND)?];
+    let mut running = world.cluster.hosts().filter_map(|host| world.cluster[host].process());
+    Ok(running.all(|it| it.clocks.state.is_in_doubt())
+        && answers.iter().all(|it| matches!(it, Response::NotAttempted(_) | Response::Unknown(_))))
 }
 
 /// Whether a get and a batch both decline to say if the key is there.

@@ -19,6 +19,7 @@ mod clocks_paused;
 mod clocks_paused_and_rebooted;
 mod clocks_split;
 mod clocks_synchronised;
+mod clocks_tied;
 mod clocks_unmeasured;
 mod cloned_disk;
 mod contention;

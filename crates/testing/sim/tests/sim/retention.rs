@@ -1,7 +1,6 @@
 //! A replica removes an event only if its stream's settings allowed that at some moment, however
 //! stale the replica's own map is.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -167,28 +166,17 @@ fn an_event_is_not_aged_by_a_stop_that_ended_just_before_it() -> Judgement {
 #[test]
 fn a_stop_ages_no_event_if_the_nodes_that_ran_on_are_heard_late() -> Judgement {
     for rebooted in [3, 2] {
-        // Which node stamps the event depends on an election, so only some runs stamp it in doubt.
-        let mut in_doubt = 0;
         for seed in 0..12 {
             let (story, stop) = (Story::with_nodes(5, seed)?, 60 * SECOND);
             let (halt, start) = (Cluster::cut_power, Cluster::start);
             let mut reboot = Reboot::of(story, halt, start, rebooted, stop, 6 * SECOND)?;
             reboot.heal(8 * SECOND)?;
-            in_doubt += usize::from(reboot.seeming_age() > stop);
+            assert!(reboot.seeming_age() < stop / 2, "seed {seed}: its date lacks the stop");
             assert!(reboot.is_kept(), "{rebooted} replicas rebooted");
             reboot.story.world.run_for(20 * SECOND)?;
             assert_eq!(reboot.first_stored(), [Offset(1); 3], "{rebooted} replicas rebooted");
         }
-        assert!(in_doubt > 0, "it was never stamped in doubt");
     }
-    Ok(())
-}
-
-#[test]
-fn a_stop_ages_no_event_if_the_log_hears_of_its_end_after_the_replicas() -> Judgement {
-    let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND)?;
-    reboot.heal_all_but_the_partition()?;
-    assert!(reboot.is_kept());
     Ok(())
 }
 
@@ -212,11 +200,6 @@ fn a_stop_ages_no_event_at_a_replica_that_starts_from_a_checkpoint_or_a_snapshot
 }
 
 #[test]
-fn a_stop_ages_no_event_of_a_snapshot_with_several_segments() -> Judgement {
-    Reboot::new(3, 60 * SECOND, 6 * SECOND)?.check_a_new_replica()
-}
-
-#[test]
 fn an_event_is_not_aged_by_a_pause_that_its_replicas_had_yet_to_find() -> Judgement {
     let mut pause = Reboot::paused(60 * SECOND)?;
     pause.heal_all_but_the_partition()?;
@@ -236,36 +219,6 @@ fn a_pause_ages_no_event_at_the_replica_that_ran_through_it() -> Judgement {
 #[test]
 fn a_pause_ages_no_event_at_a_new_replica_that_backfills_several_segments() -> Judgement {
     Reboot::paused(60 * SECOND)?.check_a_new_replica()
-}
-
-#[test]
-fn a_doubt_in_a_history_that_was_lost_does_not_stop_retention() -> Judgement {
-    // The log is large, so that no snapshot tells the diverged replica of the new history's time.
-    let shape = Shape { log_bytes: 1 << 30, ..Shape::plain(5, 1) };
-    let copies = RefCell::new(Vec::new());
-    let halt = |cluster: &mut Cluster, host| {
-        cluster.cut_power(host);
-        copies.borrow_mut().push((host, cluster.copy_disk(host)));
-    };
-    let Reboot { mut story, replicas, .. } =
-        Reboot::of(Story::of(shape, 0)?, halt, Cluster::start, 3, 60 * SECOND, 6 * SECOND)?;
-    let world = &mut story.world;
-    world.accept_loss();
-    replicas.iter().for_each(|&host| world.cluster.cut_power(host));
-    world.cluster.network.heal();
-    for (host, copy) in &copies.borrow()[..2] {
-        world.cluster.put_back(*host, copy);
-        world.cluster.start(*host);
-    }
-    world.run_for(10 * SECOND)?;
-    replicas[..2].iter().for_each(|&host| world.cluster.trust_disk(host));
-    story.write(TRIMMED, 0, true)?;
-    story.world.cluster.start(replicas[2]);
-    story.world.run_for(25 * SECOND)?;
-    for host in replicas {
-        assert_eq!(story.world.cluster.first_stored(host, story.id(TRIMMED)), Offset(1), "{host}");
-    }
-    Ok(())
 }
 
 /// Some of a partition's three machines were off while the rest of five ran on. They have started,
@@ -481,30 +434,6 @@ fn commit_time_is_right_after_the_leaders_only_follower_is_paused() -> Judgement
     Ok(())
 }
 
-/// The leader has stalled, and both wall clocks are wrong. The later of the two times is right.
-#[test]
-fn a_tie_with_a_woken_follower_holds_a_leader_up_for_seconds_at_most() -> Judgement {
-    for seed in 0..6 {
-        let (mut story, hosts) = Waking::set_up(seed)?;
-        let world = &mut story.world;
-        kill(world, hosts);
-        world.cluster.pause(hosts[FOLLOWER]);
-        world.run_for(20 * SECOND)?;
-        world.cluster.pause(hosts[LEADER]);
-        world.run_for(10 * SECOND)?;
-        world.cluster.resume(hosts[LEADER]);
-        world.cluster.resume_machine(hosts[FOLLOWER], 30 * SECOND);
-        leases::set_clocks(world, 3, -leases::HOUR_MS);
-        let woke = world.now();
-        world.run_for(2 * SECOND)?;
-        let call = Waking::begin_append(world, 10 * SECOND);
-        let (response, waited) = (world.finish(call)?, world.now() - woke);
-        assert!(matches!(response, Response::Final(Ok(_))), "seed {seed}: {response:?}");
-        assert!(waited < 5 * SECOND, "seed {seed}: {waited:?}");
-    }
-    Ok(())
-}
-
 /// The follower that checks the leader's time is as far behind, and no other clock has been heard.
 #[test]
 fn commit_time_is_early_by_no_more_than_a_pause_of_leader_and_follower() -> Judgement {
@@ -514,22 +443,11 @@ fn commit_time_is_early_by_no_more_than_a_pause_of_leader_and_follower() -> Judg
     Ok(())
 }
 
-/// No clock that can be trusted has the date.
 #[test]
-fn an_event_that_commits_in_a_doubt_is_dated_early_by_no_more_than_the_stop() -> Judgement {
-    let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND)?;
-    reboot.heal(8 * SECOND)?;
-    let age = reboot.seeming_age();
-    assert!(age < (60 + 30) * SECOND, "it seems {age:?} old");
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "known issue 2603")]
-fn an_event_that_commits_in_a_doubt_has_the_date_of_its_commit() {
+fn an_event_that_is_sent_in_a_doubt_has_the_date_of_its_commit() {
     let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND).unwrap();
     reboot.heal(8 * SECOND).unwrap();
-    assert!(reboot.seeming_age() < 30 * SECOND, "known issue 2603");
+    assert!(reboot.seeming_age() < 30 * SECOND);
 }
 
 const LEADER: usize = 0;
@@ -566,7 +484,7 @@ impl Waking {
         fault: Fault,
         notice: Duration,
     ) -> Judgement<Self> {
-        let (mut story, hosts) = Self::set_up(seed)?;
+        let (mut story, hosts) = Self::set_up(5, seed)?;
         let world = &mut story.world;
         fault(world, hosts);
         world.run_for(notice)?;
@@ -580,7 +498,7 @@ impl Waking {
 
     /// No fault struck, but the leader was paused with a follower.
     fn with_a_follower(seed: u64) -> Judgement<Self> {
-        let (mut story, hosts) = Self::set_up(seed)?;
+        let (mut story, hosts) = Self::set_up(3, seed)?;
         Self::pause(&mut story.world, &hosts[..2])?;
         let call = Self::begin_append(&mut story.world, CALL_TIMEOUT);
         Self::finish(story, hosts, call)
@@ -589,7 +507,7 @@ impl Waking {
     /// The event came before the leader's pause, and a follower's check was on its way. So it gets the old
     /// time. It counts as sent when the leader wakes.
     fn amid_an_append(seed: u64, fault: Fault) -> Judgement<Self> {
-        let (mut story, hosts) = Self::set_up(seed)?;
+        let (mut story, hosts) = Self::set_up(5, seed)?;
         let world = &mut story.world;
         world.run_for(SECOND)?;
         let call = Self::begin_append(world, 30 * SECOND + CALL_TIMEOUT);
@@ -599,11 +517,12 @@ impl Waking {
         Self::finish(story, hosts, call)
     }
 
-    fn set_up(seed: u64) -> Judgement<(Story, [HostId; 3])> {
-        let mut story = Story::new(seed)?;
+    /// Two nodes more than the replicas decide what would be a tie between two of those.
+    fn set_up(nodes: u32, seed: u64) -> Judgement<(Story, [HostId; 3])> {
+        let mut story = Story::with_nodes(nodes, seed)?;
         story.set(TRIMMED, Retention { age: Self::AGE, ..SHORT })?;
-        let leader = story.world.cluster.leaders(RaftGroupId(0).into())[0];
-        Ok((story, [0, 1, 2].map(|it| HostId((leader.0 + it) % 3))))
+        let hosts = leases::replicas(&story.world);
+        Ok((story, hosts))
     }
 
     fn pause(world: &mut World, hosts: &[HostId]) -> Judgement {
@@ -675,7 +594,8 @@ impl Story {
 
     fn with_nodes(nodes: u32, seed: u64) -> Judgement<Self> {
         // The log is small, so that a replica which is away needs a snapshot and a backfill.
-        let shape = Shape { log_bytes: 16 << 10, segment_bytes: 4096, ..Shape::plain(nodes, 1) };
+        let shape =
+            Shape { log_bytes: 16 << 10, segment_bytes: 4096, ..leases::without_ntp(nodes, 1) };
         Self::of(shape, seed)
     }
 

@@ -63,9 +63,7 @@ fn changes_fold_to_the_table_and_each_timer_fires_once_or_is_cancelled() {
 fn each_timer_that_is_set_after_a_long_stop_fires_once_or_is_cancelled() {
     let features = Features { timers: true, doubt: true, ..Features::default() };
     let report = pass_with("--timers --doubt", features, 60);
-    assert!(
-        report.rare_paths["a leader stamped an entry while a stop was in doubt"] >= report.runs / 2
-    );
+    assert!(report.timers_fired > 0 && report.timers_cancelled > 0, "{report:?}");
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Testbed {
         let options = Options::new(std::env::current_exe()?);
         let (data, _) = (Some(dir.path().into()), kore_local::raise_open_files_limit());
         let log_size = format!("--log-size={}", local.log_size.as_u64());
-        let flags = local.flags.iter().cloned().chain([log_size, "--trust-clock".into()]).collect();
+        let flags = local.flags.iter().cloned().chain([log_size]).collect();
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
         let core_allocation = if local.pins {
             CoreAllocation::new(nodes, shards, gateways)

@@ -500,7 +500,7 @@ impl From<Error> for Failure {
             }
             Error::CannotRegroup { .. } => (
                 Kind::Failed,
-                "Leave out --raft-groups. To end a doubt, run `kore cluster accept-clocks`, and take a new backup.",
+                "Leave out --raft-groups. Once the restored cluster serves, a new backup of it can have the flag.",
             ),
             Error::UnfitStore(_) => (
                 Kind::Failed,

@@ -78,6 +78,22 @@ pub async fn accept(
     Ok(output.print(&Accepted { moved_ms: median_ahead_ms })?)
 }
 
+/// Does the operator's part for a cluster on this machine, whose clock the user trusts. It returns once
+/// every node knows the time, or after a timeout.
+pub async fn accept_if_in_doubt(client: &Client) {
+    let deadline = Instant::now() + ACCEPT_TIMEOUT;
+    while Instant::now() < deadline {
+        let status = client.status().await;
+        match reports(&status).find(|(_, clocks)| clocks.state.is_in_doubt()) {
+            // The next status shows whether that has worked.
+            Some((node, _)) => _ = client.accept_clocks(node).await,
+            None if reports(&status).count() == status.members.len() => return,
+            None => {}
+        }
+        sleep(POLL).await;
+    }
+}
+
 /// Asks the nodes until they follow the wall clocks. Returns whether they did within `timeout`.
 async fn come_to_follow(
     mut ask: impl AsyncFnMut() -> Vec<Result<ClockState, Error>>,

@@ -1,6 +1,6 @@
 //! `kore cluster`.
 
-mod clocks;
+pub mod clocks;
 mod forget;
 mod health;
 mod members;

@@ -18,6 +18,9 @@ async fn start_again(kore: &mut Kore) {
     kore.nodes.restart(0).unwrap();
     until("it serves", async || {
         kore.run("cluster trust-disk --all --yes --timeout 2s");
+        if kore.run("cluster status").stdout.contains("does not know the time") {
+            kore.run("cluster accept-clocks --yes");
+        }
         kore.run(&format!("stream fetch {STREAM} --timeout 1s")).code == 0
     })
     .await;
@@ -101,9 +104,9 @@ async fn the_latest_cut_is_no_backup_of_a_lost_history_in_which_the_clocks_were_
     assert_eq!(store.run("verify", "--at latest --json").json()["events"], 10);
 }
 
-/// Loses a history that has a later term and a backup, and begins the next while its stop is in doubt.
+/// Loses a history that has a later term and a backup, and begins the next after a reboot without NTP.
 /// A long history has leapt by twenty minutes.
-async fn lose_in_doubt(
+async fn lose_in_a_reboot(
     machines: &Machines,
     is_long: bool,
     back_up: impl AsyncFnOnce(&Kore),
@@ -127,34 +130,38 @@ async fn lose_in_doubt(
     kore
 }
 
-async fn follow_in_doubt(machines: &Machines, store: &Store, is_long: bool) -> (Kore, Running) {
+async fn follow_after_a_reboot(
+    machines: &Machines,
+    store: &Store,
+    is_long: bool,
+) -> (Kore, Running) {
     let create = format!("backup create {}", store.location());
-    let kore = lose_in_doubt(machines, is_long, async |kore| _ = kore.run(&create).text()).await;
+    let kore = lose_in_a_reboot(machines, is_long, async |kore| _ = kore.run(&create).text()).await;
     let follower = store.follow(&kore, "");
     store.next_point().await;
     (kore, follower)
 }
 
 #[tokio::test]
-async fn in_a_doubt_the_latest_cut_is_no_backup_of_a_brief_lost_history() {
+async fn after_a_reboot_the_latest_cut_is_no_backup_of_a_brief_lost_history() {
     let (Some(machines), store) = (Machines::new(false), Store::new()) else { return };
-    let _running = follow_in_doubt(&machines, &store, false).await;
+    let _running = follow_after_a_reboot(&machines, &store, false).await;
     let is_found = async || store.run("verify", "--at latest --json").json()["events"] == 10;
     until("the new history is the latest", is_found).await;
 }
 
 #[tokio::test]
-async fn in_a_doubt_the_latest_cut_is_no_backup_of_a_long_lost_history() {
+async fn after_a_reboot_the_latest_cut_is_no_backup_of_a_long_lost_history() {
     let (Some(machines), store) = (Machines::new(false), Store::new()) else { return };
-    let _running = follow_in_doubt(&machines, &store, true).await;
+    let _running = follow_after_a_reboot(&machines, &store, true).await;
     let latest = store.run("verify", "--at latest --json").json();
     assert_eq!(latest["events"], 10, "it is of the lost history");
 }
 
 #[tokio::test]
-async fn in_a_doubt_the_latest_cut_is_no_restore_point_of_a_long_lost_history() {
+async fn after_a_reboot_the_latest_cut_is_no_restore_point_of_a_long_lost_history() {
     let (Some(machines), store) = (Machines::new(false), Store::new()) else { return };
-    let kore = lose_in_doubt(&machines, true, async |kore| {
+    let kore = lose_in_a_reboot(&machines, true, async |kore| {
         let _follower = store.follow(kore, "");
         store.next_point().await;
     })
@@ -163,10 +170,9 @@ async fn in_a_doubt_the_latest_cut_is_no_restore_point_of_a_long_lost_history() 
     assert_eq!(store.run("verify", "--at latest --json").json()["events"], 10);
 }
 
-/// With no synchronised clock, the time since a restored cluster's cut is a stop in doubt.
+/// With no synchronised clock, the time since a restored cluster's cut is in doubt. No backup can have that.
 #[tokio::test]
-#[should_panic(expected = "known issue 2510")]
-async fn a_backup_that_was_taken_in_a_doubt_is_restored_to_other_raft_groups() {
+async fn a_backup_of_a_restored_cluster_without_ntp_is_restored_to_other_raft_groups() {
     let (kore, first, second) = (Kore::start(1).await, Store::new(), Store::new());
     kore.run(&format!("table put {TABLE} lease held --ttl 1h")).text();
     kore.run(&format!("backup create {}", first.location())).text();
@@ -176,11 +182,11 @@ async fn a_backup_that_was_taken_in_a_doubt_is_restored_to_other_raft_groups() {
     finish(&mut command(&backup::restore(first.location(), "--at latest", &doubting))).text();
     backup::start(&mut doubting);
     let run = |line| finish(&mut command(&format!("{line} --servers {}", doubting.address(0))));
+    assert_ne!(run(format!("table put {TABLE} lease later --ttl 1h --timeout 2s")).code, 0);
+    until("it accepts", async || run("cluster accept-clocks --yes".into()).code == 0).await;
     run(format!("table put {TABLE} lease later --ttl 1h --timeout 60s")).text();
     run(format!("backup create {}", second.location())).text();
     let regrouped = Cluster::prepare(Kore::options(1)).unwrap();
     let restore = backup::restore(second.location(), "--at latest --raft-groups 2", &regrouped);
-    let restore = finish(&mut command(&restore));
-    assert!(!restore.stderr.contains("in doubt"), "known issue 2510: it is refused");
-    restore.text();
+    finish(&mut command(&restore)).text();
 }

@@ -237,14 +237,14 @@ async fn a_restored_cluster_goes_on_with_the_old_cluster_s_time() {
         let mut cluster = Cluster::prepare(Kore::options(1)).unwrap();
         finish(&mut command(&backup::restore(&location, backup::name(&created), &cluster))).text();
         backup::start(&mut cluster);
+        // The old cluster's clocks were not synchronised, so nothing shows how long ago the backup was.
+        let accept = format!("cluster accept-clocks --yes --servers {}", cluster.address(0));
+        until("it accepts", async || finish(&mut command(&accept)).code == 0).await;
         // Retention has had time to run, unless the machine is very busy.
         tokio::time::sleep(Duration::from_secs(3)).await;
         let client = backup::connect(&cluster).await;
         let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Offset(Offset(0)));
         assert_eq!(client.fetch(fetch).await.unwrap().records().count(), 1);
-        // The old cluster's clocks were not synchronised, so nothing shows how long ago the backup was.
-        let accept = format!("cluster accept-clocks --yes --servers {}", cluster.address(0));
-        finish(&mut command(&accept)).text();
         assert!(client.get(key("claim")).await.unwrap().is_some());
         committed(client.commit_outcome(Batch::new().put(key("probe"), "done")).await);
     }

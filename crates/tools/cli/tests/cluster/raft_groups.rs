@@ -182,7 +182,7 @@ async fn restores_that_keep_split_and_merge_the_raft_groups_lose_nothing() {
         let client = backup::connect(cluster).await;
         assert_eq!(client.map().layout().group_count(), count);
         assert_eq!(contents(&client).await, expected);
-        // With unsynchronised clocks the restore leaves a doubt, whose end every log must have.
+        // Every log must take a leap of the time.
         let accept =
             format!("cluster accept-clocks --yes --timeout 60s --servers {}", cluster.address(0));
         finish(&mut command(&accept)).text();

@@ -9,7 +9,6 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use kafka_protocol::messages::list_offsets_request::*;
 use kore_client::{Client, Fetch, Start};
 use kore_local::{Cluster, Options};
 use kore_model::{Add, Batch, ClockState, Offset, RequestId, StreamPartition, Timestamp};
@@ -20,7 +19,6 @@ use tokio::task::block_in_place;
 use crate::backup;
 use crate::clocks::{WallClock, until_all_are};
 use crate::dev::{self, Dev};
-use crate::kafka::wire::{Wire, text};
 use crate::support::command::{command, finish, init_backups};
 use crate::support::{BINARY, Kore, STREAM, TABLE, committed, key, until};
 
@@ -182,46 +180,24 @@ async fn a_long_power_cut_needs_no_command_once_the_clocks_are_synchronised_agai
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn with_unsynchronised_clocks_only_doubtful_keys_wait_and_each_error_names_the_clocks() {
+async fn with_unsynchronised_clocks_nothing_is_served_until_an_operator_accepts_them() {
     let Some(machines) = Machines::new(false) else { return };
     let mut kore = machines.found().await;
     let expires = long_expires(&kore).await;
     kore.nodes.kill_all();
     // Clocks that are synchronised only after the stop say nothing of its start.
     machines.set_synchronised(true);
+    kore.nodes.options_mut().reserves_http = true;
     machines.reboot(&mut kore);
     until_all_are(&kore, ClockState::Unconfirmed).await;
     let advice = advice(&kore);
     assert!(advice.contains("accept-clocks") && !advice.contains("Wait for NTP"), "{advice}");
 
-    for served in [
-        "get orders long",
-        "get orders paid",
-        "put orders new x --if-absent --ttl 5m",
-        "get orders new",
-    ] {
-        kore.run(&format!("table {}", served.replace("orders", TABLE))).text();
+    for refused in [format!("table get {TABLE} paid"), format!("stream append {STREAM} early")] {
+        let refused = kore.run(&format!("{refused} --timeout 2s"));
+        assert!(refused.code != 0 && refused.stderr.contains("kore cluster status"), "{refused:?}");
     }
-    let elsewhere = (0..).map(|n| kore.key_on(n, "other")).find(|it| {
-        let partition_of = |bytes| kore.client.map().catalog.partition_of_key(bytes);
-        partition_of(&it.bytes) != partition_of(&key("brief").bytes)
-    });
-    let other = String::from_utf8(elsewhere.unwrap().bytes.into()).unwrap();
-    for waiting in [
-        format!("table get {TABLE} brief"),
-        format!("table put {TABLE} brief x --if-absent"),
-        format!("batch --append {STREAM} {other} x --if-absent {TABLE} brief"),
-        format!("table count {TABLE}"),
-        format!("table scan {TABLE}"),
-    ] {
-        // On a busy machine, a request may run out of time before it gets to wait.
-        until(&format!("`{waiting}` names the clocks"), async || {
-            let refused = kore.run(&format!("{waiting} --timeout 2s"));
-            assert_ne!(refused.code, 0, "{refused:?}");
-            refused.code == 4 && refused.stderr.contains("`kore cluster accept-clocks`")
-        })
-        .await;
-    }
+    assert_eq!(kore.http(0).send("GET", "/readyz", None).await.unwrap().status, 503);
     let status = kore.run("cluster status");
     assert!(status.code == 1 && status.stdout.contains("accept-clocks"), "{status:?}");
 
@@ -252,7 +228,14 @@ async fn the_time_since_a_backup_ages_its_keys_but_no_event_and_no_request_id() 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn kore_dev_counts_a_stop_of_its_machine_by_itself() {
-    let Some(machines) = Machines::new(false) else { return };
+    for has_clock_jumped in [false, true] {
+        let Some(machines) = Machines::new(false) else { return };
+        stop_kore_dev(machines, has_clock_jumped).await;
+    }
+}
+
+/// Nodes believe no stop after their wall clock has jumped, not even with `--trust-clock`.
+async fn stop_kore_dev(machines: Machines, has_clock_jumped: bool) {
     let (home, address) = (machines.dir.path(), kore_local::reserve().unwrap().address);
     let flags = format!("--partitions 1 --dir data --port {}", address.rsplit_once(':').unwrap().1);
     let run = |line: &str| dev::run(line, home);
@@ -264,6 +247,10 @@ async fn kore_dev_counts_a_stop_of_its_machine_by_itself() {
     }
     let rows = || run("table count claims --json").json()["rows"].clone();
     until("three seconds have passed", async || rows() == 2).await;
+    if has_clock_jumped {
+        machines.clock.set(-(STOP.as_secs() as i64) - 60);
+        until("the nodes have noticed", async || run("cluster status").code == 1).await;
+    }
     first.stop();
 
     let again = Dev::start_as(&mut Command::new(machines.rebooted_binary()), &flags, home);
@@ -275,112 +262,4 @@ async fn kore_dev_counts_a_stop_of_its_machine_by_itself() {
     let addresses = again.nodes.iter().map(|it: &Value| it["address"].as_str().unwrap());
     let dates = event_dates(&Client::connect(addresses).await.unwrap()).await;
     assert!((before.moved(-2000)..true_time().moved(2000)).contains(&dates[0]), "{dates:?}");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_read_from_a_time_finds_the_events_that_were_dated_in_a_doubt() {
-    let Some(machines) = Machines::new(false) else { return };
-    let mut kore = machines.found().await;
-    kore.nodes.kill_all();
-    machines.reboot(&mut kore);
-    let (since, event) = (true_time().moved(-2000), kore.event_on(0, "later"));
-    committed(kore.stranger().await.commit_outcome(Batch::new().append(STREAM, event)).await);
-    let start = async |kore: &Kore, time| {
-        let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Time(time));
-        let page = async || kore.client.fetch(fetch.clone()).await.unwrap();
-        until("the event is there", async || page().await.end == Offset(2)).await;
-        page().await.first
-    };
-    assert_eq!(start(&kore, since).await, Offset(1));
-
-    kore.run("cluster accept-clocks --yes").text();
-    until_all_are(&kore, ClockState::Following).await;
-    (0..3).for_each(|node| _ = kore.nodes.stop(node));
-    machines.reboot(&mut kore);
-    assert_eq!(start(&kore, since).await, Offset(1));
-    let later = true_time().moved(2000);
-    until("a later read skips the event", async || start(&kore, later).await == Offset(2)).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_read_from_a_time_skips_the_earlier_events_of_a_doubt_once_ntp_has_answered() {
-    let Some(machines) = Machines::new(true) else { return };
-    let mut kore = machines.found().await;
-    kore.nodes.kill_all();
-    machines.set_synchronised(false);
-    machines.reboot(&mut kore);
-    let client = kore.stranger().await;
-    let append =
-        |value| client.commit_outcome(Batch::new().append(STREAM, kore.event_on(0, value)));
-    committed(append("earlier").await);
-    let since = true_time().moved(3000);
-    until("that time has passed", async || true_time() > since.moved(2000)).await;
-    committed(append("later").await);
-    machines.set_synchronised(true);
-    let fetch = Fetch::new(STREAM, StreamPartition(0), Start::Time(since));
-    until("the read begins with the later event", async || {
-        let page = client.fetch(fetch.clone()).await.unwrap();
-        assert!(page.first <= Offset(2), "it misses that event");
-        (page.first, page.end) == (Offset(2), Offset(3))
-    })
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn kafkas_search_by_time_finds_the_events_that_were_dated_in_a_doubt() {
-    let Some(machines) = Machines::new(false) else { return };
-    let mut kore = machines.found().await;
-    kore.nodes.kill_all();
-    machines.reboot(&mut kore);
-    let (since, event) = (true_time().moved(-2000), kore.event_on(0, "later"));
-    committed(kore.stranger().await.commit_outcome(Batch::new().append(STREAM, event)).await);
-    until("the search is answered", async || {
-        let found = search(&mut Wire::to(&kore, 0).await, since).await;
-        found.inspect(|offset| assert_eq!(*offset, 1)).is_some()
-    })
-    .await;
-}
-
-/// What Kafka's search finds on partition 0, which is -1 for nothing. An error gives `None`.
-async fn search(wire: &mut Wire, time: Timestamp) -> Option<i64> {
-    let partitions = vec![ListOffsetsPartition::default().with_timestamp(time.0 as i64)];
-    let topic = ListOffsetsTopic::default().with_name(text(STREAM)).with_partitions(partitions);
-    let response = wire.call(6, &ListOffsetsRequest::default().with_topics(vec![topic])).await;
-    let answer = &response.topics[0].partitions[0];
-    (answer.error_code == 0).then_some(answer.offset)
-}
-
-/// Searches without a pause until it finds an event.
-async fn first_found(mut wire: Wire, time: Timestamp) -> i64 {
-    let searches = async {
-        loop {
-            if let Some(offset @ 0..) = search(&mut wire, time).await {
-                return offset;
-            }
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), searches).await.expect("an event is found")
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn kafkas_search_in_a_doubt_passes_no_event_that_commits_while_it_runs() {
-    let Some(machines) = Machines::new(false) else { return };
-    let mut kore = machines.found().await;
-    kore.nodes.kill_all();
-    machines.reboot(&mut kore);
-    let client = kore.stranger().await;
-    for due in (1..100).step_by(2) {
-        // A search goes back by the stop's upper bound. This keeps the last round's events out of it.
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        let time = true_time();
-        let mut created = kore.event_on(0, "has a creation time");
-        created.created = Some(time);
-        let batch =
-            Batch::new().append(STREAM, created).append(STREAM, kore.event_on(0, "has none"));
-        let find = async |node| first_found(Wire::to(&kore, node).await, time).await;
-        let (outcome, a, b, c) =
-            tokio::join!(client.commit_outcome(batch), find(0), find(1), find(2));
-        committed(outcome);
-        assert!(a.max(b).max(c) <= due, "{:?} passes offset {due}", [a, b, c]);
-    }
 }

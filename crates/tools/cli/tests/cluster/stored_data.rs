@@ -98,7 +98,7 @@ fn a_restore_of_a_backup_of_the_first_release_asks_to_accept_the_clocks() {
 
 /// It does not say whether its clocks were synchronised.
 #[tokio::test]
-async fn the_time_since_a_backup_of_the_first_release_is_in_doubt_as_far_as_the_clocks_show() {
+async fn the_time_since_a_backup_of_the_first_release_is_in_doubt_even_with_ntp() {
     let _room = Kore::room().await;
     for has_ntp in [true, false] {
         let (mut nodes, fixture) = unpack(&archive("fixtures/7e9ce451-stopped"));
@@ -107,16 +107,31 @@ async fn the_time_since_a_backup_of_the_first_release_is_in_doubt_as_far_as_the_
             fs::write(&ntp, "").unwrap();
         }
         nodes.options_mut().flags.push(format!("--clock-sync-file={}", ntp.display()));
-        start_restored(&mut nodes, &fixture, "");
-        let shell = Shell::of(&mut nodes);
-        let page = shell.run("table scan holds --live --prefix first/long/2").unwrap();
-        assert!(page[0]["rows"][0]["expires"].is_string(), "{page:?}");
+        write_restored(&nodes, &fixture, "");
+        backup::start(&mut nodes);
         let client = backup::connect(&nodes).await;
         until("every node doubts the stop", async || {
             let mut statuses = client.status().await.members.into_iter().map(|it| it.status);
             statuses.all(|it| it.is_ok_and(|it| it.clocks.state == ClockState::Unconfirmed))
         })
         .await;
+    }
+}
+
+#[tokio::test]
+async fn what_was_written_while_a_stop_was_in_doubt_opens_whole() {
+    let _room = Kore::room().await;
+    for is_restored in [false, true] {
+        let options = Options { flags: vec!["--single-node".into()], ..Kore::options(1) };
+        let (mut nodes, stored): (_, kore_stored::InDoubt) =
+            unpack_for(&archive("in-doubt/aee78dda"), options);
+        if is_restored {
+            fs::remove_dir_all(nodes.data_dir(0)).unwrap();
+            let backups = nodes.dir().join(BACKUPS).display().to_string();
+            finish(&mut command(&backup::restore(&backups, &stored.backup_name, &nodes))).text();
+        }
+        start_old(&mut nodes);
+        stored.check(&Shell::of(&mut nodes)).unwrap();
     }
 }
 
@@ -136,7 +151,7 @@ async fn streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore
             let tier = format!("--tier={}", nodes.dir().join(kore_stored::TIER).display());
             nodes.options_mut().flags.push(tier);
         }
-        backup::start(&mut nodes);
+        start_old(&mut nodes);
         stored.check(&Shell::of(&mut nodes)).unwrap();
     }
 }
@@ -148,7 +163,7 @@ async fn a_copy_that_rehearses_an_upgrade_deletes_no_object_until_an_operator_co
     let (mut nodes, _): (_, kore_stored::NearLimits) =
         unpack_for(&archive("near-limits/5e9d2a8b"), options);
     // After this start, nothing on the disk or the machine shows that it is a copy.
-    backup::start(&mut nodes);
+    start_old(&mut nodes);
     nodes.stop(0);
     let store = nodes.dir().join(kore_stored::TIER);
     let flags = [format!("--tier={}", store.display()), "--tier-after=1s".into()];
@@ -190,11 +205,17 @@ pub fn unpack(archive: &Path) -> (Cluster, Fixture) {
     unpack_for(archive, Kore::options(NODES))
 }
 
+/// Starts nodes from an archive's data. Its machines are gone, so an operator says what time it is.
+pub fn start_old(nodes: &mut Cluster) {
+    backup::start(nodes);
+    Shell::of(nodes).accept_clocks().unwrap();
+}
+
 /// Starts the nodes of a brief archive, and checks their contents.
 pub fn open_brief(name: &str, options: Options) -> (Cluster, Brief) {
     let archive = archive(&format!("brief/7e9ce451-{name}"));
     let (mut nodes, brief): (_, Brief) = unpack_for(&archive, options);
-    backup::start(&mut nodes);
+    start_old(&mut nodes);
     brief.check(&Shell::of(&mut nodes)).unwrap();
     (nodes, brief)
 }
@@ -215,7 +236,7 @@ pub fn unpack_for<T: DeserializeOwned>(archive: &Path, mut options: Options) -> 
 async fn open(archive: &Path) {
     let _room = Kore::room().await;
     let (mut nodes, fixture) = unpack(archive);
-    backup::start(&mut nodes);
+    start_old(&mut nodes);
     check(&mut nodes, &fixture.directories, Duration::ZERO).await;
 }
 
@@ -231,16 +252,20 @@ async fn open_years_later(archive: &Path) {
         ("FAKETIME_DISABLE_SHM".into(), "1".into()),
         ("FAKETIME_DONT_FAKE_MONOTONIC".into(), "1".into()),
     ];
-    backup::start(&mut nodes);
+    start_old(&mut nodes);
     check(&mut nodes, &fixture.directories, YEARS).await;
 }
 
 fn start_restored(nodes: &mut Cluster, fixture: &Fixture, flags: &str) {
+    write_restored(nodes, fixture, flags);
+    start_old(nodes);
+}
+
+fn write_restored(nodes: &Cluster, fixture: &Fixture, flags: &str) {
     (0..NODES).for_each(|node| fs::remove_dir_all(nodes.data_dir(node)).unwrap());
     let (location, name) = (nodes.dir().join(BACKUPS).display().to_string(), &fixture.backup_name);
     finish(&mut command(&format!("backup verify {location} {name}"))).text();
     finish(&mut command(&(backup::restore(&location, name, nodes) + flags))).text();
-    backup::start(nodes);
 }
 
 async fn restore(archive: &Path) {

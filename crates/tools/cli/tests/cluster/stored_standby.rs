@@ -5,10 +5,9 @@ use std::fs;
 use kore_local::{Cluster, Options};
 use kore_stored::{BACKUPS, STANDBY, Shell, StoredStandby};
 
-use crate::backup;
 use crate::backup_follow::{Running, Store};
 use crate::standby::standby;
-use crate::stored_data::{archive, unpack_for};
+use crate::stored_data::{archive, start_old, unpack_for};
 use crate::support::command::command;
 use crate::support::{Kore, until};
 
@@ -34,7 +33,7 @@ async fn take_over(promote: impl AsyncFnOnce(&mut Cluster, &Store)) -> Cluster {
     let runtime_dir = format!("--runtime-dir={}", second.dir().display());
     second.options_mut().flags.extend(insecure.into_iter().chain([runtime_dir]));
     fs::rename(dir, second.data_dir(0)).unwrap();
-    backup::start(&mut second);
+    start_old(&mut second);
     stored.contents.check(&Shell::of(&mut second)).unwrap();
     second
 }
@@ -43,7 +42,7 @@ async fn take_over(promote: impl AsyncFnOnce(&mut Cluster, &Store)) -> Cluster {
 async fn an_earlier_releases_standby_follows_the_upgrade_and_is_promoted_whole() {
     let _room = Kore::room().await;
     let mut second = take_over(async |first, store| {
-        backup::start(first);
+        start_old(first);
         let follow = format!("backup follow {} --servers {}", store.location(), first.address(0));
         let _follower = Running::start(command(&follow));
         let shell = Shell::of(first);

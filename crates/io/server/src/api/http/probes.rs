@@ -71,6 +71,8 @@ pub fn readiness(api: Option<&Arc<Api>>) -> Result<(), &'static str> {
         Err("it is fenced, because its standby is taking over")
     } else if node.view.check_site().is_err() {
         Err("it has no site lease, so its standby may have taken over")
+    } else if node.view.clocks().state.is_in_doubt() {
+        Err("it does not know the time: see `kore cluster status`")
     } else if leaderless > led + followed {
         Err("most of its replicas have no leader")
     } else {

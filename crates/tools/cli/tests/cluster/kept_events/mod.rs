@@ -66,7 +66,7 @@ async fn every_kind_of_stream_keeps_exactly_its_events_through_every_operation()
 
 impl Trial {
     async fn begin(mut rng: ChaCha8Rng) -> Self {
-        let flags = vec!["--log-size=4MiB".into(), "--trust-clock".into()];
+        let flags = vec!["--log-size=4MiB".into()];
         let options = Options { flags, partitions: 2, raft_groups: Some(1), ..Kore::options(3) };
         let (kore, mut streams) = (Kore::start_with(options).await, Stream::of_every_kind());
         for stream in &mut streams {
