@@ -91,7 +91,7 @@ time.
 
 ## After the changes
 
-![Costs against the cluster's size](../docs/performance/fleet.svg)
+![Costs against the cluster's size](runs/figures/fleet.svg)
 
 | nodes | | formed in, s | median node: kB/s sent | connections | CPU | MB | control leader: kB/s sent | connections | CPU |
 |--:|---|--:|--:|--:|--:|--:|--:|--:|--:|

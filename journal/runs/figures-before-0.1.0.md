@@ -19,9 +19,9 @@ Kore's search was held to the capacity of its full job on that VM. Its lead of 4
 flattered, since the host kept the VM waiting during PostgreSQL's turn. On an Intel VM PostgreSQL
 passed a short trial at 28,000 a second, and Kore's lead there is between 3 and 4 times.
 
-![Latency against load](../../docs/performance/latency.svg)
+![Latency against load](figures/latency.svg)
 
-![Updates on time through a failover](../../docs/performance/failover.svg)
+![Updates on time through a failover](figures/failover.svg)
 
 ## Kore alone
 
@@ -161,7 +161,7 @@ With `--uniform`, 62 clients for each node and four groups, for 25 s after 12, o
 | 40 | 340,000 | 328,723 and 322,841 | 8,218 | 0.6% and 2% | 201 | 5,767 | 877 |
 | 40 | 480,000 | about 280,000 | 7,000 | many | | | 938 |
 
-![Throughput against nodes](../../docs/performance/nodes.svg)
+![Throughput against nodes](figures/nodes.svg)
 
 A node of forty commits 53 to 59% of what a node of ten does, where the goal was 70%. Five and ten nodes may go higher than we
 offered. What stands between this and a million a second is packets: at 340,000 the busiest VMs' tunnels were full, while Kore used
@@ -203,7 +203,7 @@ all twice more (`a87b336`, the same VM). It reads its log and at most 2.5 times 
 Over half an hour memory and disk level off. The peaks in latency came when the VM's host took away
 its cores. [The journal](healing-at-size.md) has every run, the worse ones too.
 
-![Memory, disk and latency through a soak of 30 minutes](../../docs/soak.svg)
+![Memory, disk and latency through a soak of 30 minutes](figures/soak.svg)
 
 ## Backups
 

@@ -2,7 +2,7 @@
 
 **Result.** Forty VMs commit 249,000 of the 250,000 updates a second, but not all of them, and not within
 20 ms. At 187,500 they lose none, even through power cuts. The runs found two faults in how a hot partition's followers
-are treated, which are fixed. [performance.md](../../docs/performance.md#on-separate-machines) has the tables.
+are treated, which are fixed. [Another entry](figures-before-0.1.0.md#on-separate-machines) has the tables.
 
 ## What limits it
 

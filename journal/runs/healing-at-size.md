@@ -102,7 +102,7 @@ The first (`81b7722`, 25 minutes, two million lasting records) had flat memory, 
 disk: from 2,000 MiB to 3,300 in 20 minutes, and then down. Partitions grow alike, so all their files
 came to twice their state together. Each file now draws its own factor, from 1.5 to 2.5.
 
-The second is [drawn here](../../docs/soak.svg). It was `8169011` with the changes from `01c9652` to
+The second is [drawn here](figures/soak.svg). It was `8169011` with the changes from `01c9652` to
 `e4e5bec`, and had 200,000 lasting records, so that 30 minutes would hold several rewritings. It
 verified 9.1 million updates. After the first five minutes a node's memory stayed within 458 to
 498 MiB, and its disk within 824 to 979 as the wave died away. The median of the 5 s samples of p99,

@@ -1,4 +1,4 @@
-//! The plots of `docs/performance.md`. Each line is one sitting, never a blend of several.
+//! The plots of the comparison. Each line is one sitting, never a blend of several.
 
 use kore_chart::{Axis, Band, Chart, Line, Panel, Scale};
 

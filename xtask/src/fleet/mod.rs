@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "10,30,100,300,1000")]
     simulated: Vec<u32>,
     /// The results so far, to which this adds. The plot has the last of each source and size
-    #[arg(long, default_value = "docs/performance/fleet.jsonl")]
+    #[arg(long, default_value = "journal/runs/figures/fleet.jsonl")]
     results: PathBuf,
     /// Where the processes keep their data. One disk cannot sync for hundreds of nodes
     #[arg(long, default_value = "/dev/shm")]

@@ -26,11 +26,11 @@ const HTTP_PORT: u16 = 7480;
 const NEXT_STEPS: &str = "
 Try these in another terminal. Ctrl-C here stops the cluster.
 
-  kore table create orders
-  kore stream create payments
-  kore batch --put orders order/7 paid --append payments merchant/3 'order 7 is paid'
-  kore table get orders order/7
-  kore stream fetch payments
+  kore table create tickets
+  kore stream create sales
+  kore batch --put tickets ticket/7 sold --append sales shop/3 'ticket 7 is sold'
+  kore table get tickets ticket/7
+  kore stream fetch sales
   kore cluster status --wait 30s";
 
 /// Run a local cluster of separate processes until Ctrl-C. Other commands find it by themselves

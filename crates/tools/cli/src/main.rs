@@ -50,9 +50,9 @@ static ALLOCATOR: kore_heap::Allocator = kore_heap::Allocator;
     after_help = "\
 Examples:
   kore dev                       # and then, in another terminal:
-  kore table create orders
-  kore stream create payments
-  kore batch --put orders order/7 paid --append payments merchant/3 'order 7 is paid'
+  kore table create tickets
+  kore stream create sales
+  kore batch --put tickets ticket/7 sold --append sales shop/3 'ticket 7 is sold'
 
 Exit codes:
   0  done: a write has committed
