@@ -20,7 +20,20 @@ Only the last was built.
 | Leaders compare their two followers' acknowledgements. | It has the most samples, and sees a node that leads nothing. But the hot partition's node acknowledges late because it is busy, and the figure does not say why a node is slow. |
 | **Each node measures itself, and heartbeats carry the figures.** | It costs no packet, needs no quorum and no sync, and names the cause. A demoted replica has a lower `Fitness`, so the leadership transfer that a full disk uses does the rest. |
 
-[operating.md](../docs/operating.md#a-slow-node) has the rules. The reasons for some of them:
+### The limits
+
+| what a node measures | it is slow above three times its neighbours' median, and above |
+|---|---|
+| a sync of its log | 20 ms |
+| the round trip to its nearest neighbour | 25 ms |
+| how long its shards take to answer | 30 ms |
+| the share of its TCP segments that are retransmissions | 0.4% |
+| the share that arrive out of order, as when incoming packets are lost, while a neighbour has retransmissions | 1% |
+
+The three times rise by four of the neighbours' round trips, up to 40 ms. A node that does half as much work again as its neighbours gets twice these limits, and is spared the third. A fifth more work doubles the second. The two shares do not count
+while its round trip is 3 ms longer than theirs. Of two slow nodes that share a partition, both are demoted if each is at four times a limit other than that for its shards. Otherwise only the slower is.
+
+[operating.md](../docs/operating.md#a-slow-node) has the other rules. The reasons for some of them:
 
 - **The nearest link counts.** A slow node spoils one link of each neighbour, and all of its own.
 - **Loss comes from the kernel's counters.** At 5%, four links lose two heartbeats a second, and the

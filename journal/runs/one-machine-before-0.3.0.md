@@ -24,5 +24,7 @@ These are of three runs of 30 s or less:
 | 1 ms on every round trip and sync, at 50,000 a second | p50 17 ms, p99 21 to 26 |
 | capacity on eight cores | about 20,000 a second |
 
+One run of `kore bench footprint --keys 10000000`, on another 32-core VM that was busy, took 7,457 MB: 98 B for a key beyond its 667, and 49 B in the second half. The restart took 5.1 s.
+
 PostgreSQL 15 with an outbox and a synchronous standby passed the job on that VM at 14,600 to 17,400 a second, in trials of 4 s. Its relay was the limit: its commits kept within 20 ms at 22,600.
 On a faster Intel VM it did 64,400 a second of an easier job, with no read and a closed loop. The manual gives no comparison, since these trials are short and uneven.
