@@ -10,6 +10,8 @@
 //!   deleted. So after any crash the log is clean to its last purge ([`super::consistency`]).
 //! - A tombstone is purged only `tombstone_age` after this replica has removed what it replaced,
 //!   and only as far as the other replicas have agreed ([`super::purge`]).
+//! - The log's last event stays even if it is a tombstone, as in Kafka, because a reader that loads the
+//!   topic waits for it. Its age counts only once a later event has come.
 //! - A pass holds no lock while it reads or writes. It gives up if a segment that it has planned on
 //!   is deleted, truncated or quarantined.
 //!
@@ -51,6 +53,8 @@ pub struct CompactionPass {
     planned: Timestamp,
     /// No record batch that ends after this offset may be purged.
     purge_to: Offset,
+    /// The log's end when the pass was planned.
+    end: Offset,
     /// The consecutive segments that have yet to be replaced.
     segments: VecDeque<Arc<EventSegment>>,
     /// The log was clean to this offset when the pass began.
@@ -166,6 +170,7 @@ impl PartitionLog {
             compaction,
             planned: now,
             purge_to,
+            end: self.end(),
             segments,
             was_clean_to,
             clean_to: was_clean_to,
@@ -323,15 +328,16 @@ impl CompactionPass {
             .compacted
             .and_then(|it| it.tombstones_since)
             .filter(|_| batch.end() <= self.was_clean_to);
+        let may_go = |it: &Record| is_tombstone(it) && it.offset.0 + 1 < self.end.0;
         let mut is_purged = batch.compacted.is_some_and(|it| it.is_purged);
         if may_purge
             && since.is_some_and(|since| since + self.compaction.tombstone_age < self.planned)
         {
-            is_purged |= records.extract_if(.., |it| is_tombstone(it)).count() > 0;
+            is_purged |= records.extract_if(.., |it| may_go(it)).count() > 0;
         }
         rewrite.is_gap_purged |= is_purged;
         if let Some(last) = records.last() {
-            let tombstones_since = records.iter().any(is_tombstone).then(|| since.unwrap_or(now));
+            let tombstones_since = records.iter().any(may_go).then(|| since.unwrap_or(now));
             let compacted = Compacted {
                 clean_to: self.clean_to,
                 is_purged: rewrite.is_gap_purged,

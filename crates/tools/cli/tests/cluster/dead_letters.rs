@@ -308,10 +308,10 @@ async fn a_processor_gets_past_the_offsets_that_compaction_has_emptied() {
     let retention = Retention { compaction: Some(compaction), ..Retention::default() };
     kore.client.create_stream("latest", Some(1), retention).await.unwrap();
     let tombstone = Event { value: None, ..Event::new("gone", "") };
-    for event in [Event::new("kept", "ok"), Event::new("gone", "ok"), tombstone] {
+    for event in [Event::new("gone", "ok"), tombstone, Event::new("kept", "ok")] {
         kore.client.append("latest", event).await.unwrap();
     }
-    until("only the first event is left", async || {
+    until("only the last event is left", async || {
         let page = kore.client.fetch(Fetch::new("latest", StreamPartition(0), Start::OLDEST)).await;
         page.is_ok_and(|page| page.next == Offset(3) && page.records().count() == 1)
     })
