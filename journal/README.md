@@ -148,6 +148,7 @@ Read these five first:
 | [kafka-transactions](kafka-transactions.md) | Where do an open transaction's records wait? | As rows on their own partitions. One batch commits them, and publishes them in bounded steps. | Stands. |
 | [late-kafka-requests](late-kafka-requests.md) | What keeps a late Kafka request out of the next transaction? | Its client must repeat it, unless its connection is known to be current. | Stands. |
 | [unnamed-offsets](unnamed-offsets.md) | What stops a zombie whose Kafka transaction names no member? | A group that has had members refuses such offsets, unless its setting accepts them. | Stands. |
+| [kafka-admin-errors](kafka-admin-errors.md) | Where do admin requests, settings and sizes differ from Kafka's? | 280 requests were compared with a real broker. An event may have 4 MB, and compaction keeps the last record. | Stands. |
 | [kafka-topics](kafka-topics.md) | How do topics change while they are in use? | Settings change in the map by compare-and-set. A start offset is a row on its own partition. | Stands. |
 | [compaction](compaction.md) | How do replicas that compact on their own stay in agreement? | Record batches keep their ranges of offsets, and say how clean they are. Stale ones are backfilled. | Stands. |
 | [client](client.md) | How do 2,500 clients find new leaders? | Calls wait while the client refreshes its metadata, and are sent again only when the connection or the leader changes. | Stands. Since `failover`, nodes also push leader changes. |

@@ -37,7 +37,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 21. Once anyone has seen one part of a batch, every get begun later sees that batch or something newer. *(guarantees, What "all or none" means)*
 22. A consumer that gets an event and then reads the table finds that batch's writes or newer ones. Whoever has seen a write and then asks for an end offset gets one that covers the event. *(guarantees, What "all or none" means)*
 23. Batches that write one key have that key's order in every stream partition that they share, except for adds that do not depend on each other. *(guarantees, Streams; commit, rule 6)*
-24. A request that is invalid or over a limit changes nothing, and what is within the limits is accepted. The limits: name 249; key 1 byte to 4 KiB; value and event 1 MiB; 4,096 headers; batch 4 MiB, 4,096 parts and 131,072 headers, or 65,536 events for one partition; reads 4 MiB, or with an ID the batch's size and 64 KiB; chosen ID 256 bytes; TTL 1 ms to 100 years; message 16 MiB; 10,000 names. *(api, Limits)*
+24. A request that is invalid or over a limit changes nothing, and what is within the limits is accepted. The limits: name 249; key 1 byte to 4 KiB; value 1 MiB; event 4,000,000 bytes; 4,096 headers; batch 4 MiB, 4,096 parts and 131,072 headers, or 65,536 events for one partition; reads 4 MiB, or with an ID the batch's size and 64 KiB; chosen ID 256 bytes; TTL 1 ms to 100 years; message 16 MiB; 10,000 names. *(api, Limits)*
 
 ## D. Streams
 

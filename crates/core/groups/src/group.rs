@@ -293,7 +293,8 @@ impl Members {
         cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
         let stream_partitions = cx.metadata.streams.find(stream_partitions);
-        if self.owners().any(|owner| stream_partitions.contains(&owner.stream_partition)) {
+        let streams = BTreeSet::from_iter(stream_partitions.iter().map(|it| it.0));
+        if self.owners().any(|owner| streams.contains(&owner.stream_partition.0)) {
             return Err(GroupError::NotEmpty);
         }
         cx.changes.resets.extend(&stream_partitions);

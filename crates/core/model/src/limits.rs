@@ -13,8 +13,8 @@ pub const NAME_BYTES: usize = 249;
 /// The largest key, including its routing key.
 pub const KEY_BYTES: usize = 4 << 10;
 pub const VALUE_BYTES: usize = 1 << 20;
-/// The largest event, including its key and headers.
-pub const EVENT_BYTES: usize = 1 << 20;
+/// The largest event, including its key and headers. It leaves its batch room for a few other parts.
+pub const EVENT_BYTES: usize = 4_000_000;
 /// Spring's retry topics add three headers to a record at each attempt.
 pub const EVENT_HEADERS: usize = 4096;
 /// A dead letter is its event with headers added, from this one on. So that the largest event fits in

@@ -11,7 +11,7 @@ use kafka_protocol::messages::DeleteRecordsRequest;
 use kafka_protocol::messages::delete_records_request::DeleteRecordsPartition;
 use kafka_protocol::messages::delete_records_response::*;
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::{Offset, Response, limits, start_offsets};
+use kore_model::{Offset, Response, start_offsets};
 
 use crate::error::KafkaError;
 use crate::leaders::live_replicas;
@@ -58,13 +58,8 @@ impl<H: BrokerBackend> Broker<H> {
         topic: Topic<'_>,
         asked: &DeleteRecordsPartition,
     ) -> Result<Offset, Code> {
-        let (topic_partition, retention) =
-            (topic.topic_partition(asked.partition_index)?, topic.stream.retention);
-        // As in Kafka, a topic that is only compacted is a table, whose oldest records still count.
-        if retention.compaction.is_some()
-            && retention.age >= limits::LIFETIME
-            && retention.bytes.is_none()
-        {
+        let topic_partition = topic.topic_partition(asked.partition_index)?;
+        if !topic.allows_deleting_records() {
             return Err(Code::PolicyViolation);
         } else if !topic_partition.is_held_by(self.backend.id(), map) {
             return Err(Code::NotLeaderOrFollower);

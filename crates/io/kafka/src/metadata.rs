@@ -131,6 +131,9 @@ pub fn broker(node: NodeId, member: &ClusterMember) -> Option<MetadataResponseBr
 }
 
 fn find<'a>(map: &'a ClusterMap, asked: &MetadataRequestTopic) -> Result<Topic<'a>, Code> {
+    if let Some(name) = asked.name.as_ref().filter(|_| asked.topic_id.is_nil()) {
+        Topic::check_name(name).map_err(|it| it.code)?;
+    }
     Topic::find(map, asked.name.as_ref(), asked.topic_id)
 }
 

@@ -9,9 +9,11 @@ use kore_control::{ClusterMap, Permission, Right};
 use kore_model::group::{GroupError, StreamPartitionRef};
 use kore_model::{
     EventLogId, Name, NodeId, PartitionId, StreamId, StreamInfo, StreamPartition, TopicConfigs,
+    limits,
 };
 use uuid::Uuid;
 
+use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend};
 
 /// One partition of one topic, resolved to the stream and the Raft partition that store it.
@@ -40,6 +42,11 @@ impl<'a> Topic<'a> {
     pub fn named(map: &'a ClusterMap, name: &str) -> Result<Self, Code> {
         let found = map.catalog.streams.get_key_value(name).ok_or(Code::UnknownTopicOrPartition);
         found.map(|(name, stream)| Self { map, name, stream })
+    }
+
+    /// Refuses a name that no topic can have, so that its client does not wait for one to appear.
+    pub fn check_name(name: &str) -> Result<(), KafkaError> {
+        limits::check_name(name).map_err(|why| KafkaError::new(Code::InvalidTopicException, why))
     }
 
     /// Finds a topic by its ID, which newer requests give, or else by its name.

@@ -105,27 +105,12 @@ impl<H: BrokerBackend> Broker<H> {
             return Err(KafkaError::new(Code::InvalidTopicException, why));
         }
         self.authorize(Right::Admin, &topic.name)?;
-        limits::check_name(&topic.name)
-            .map_err(|why| KafkaError::new(Code::InvalidTopicException, why))?;
-        let map = self.backend.map();
-        let (all, replicas) = (map.settings.partitions, replication_factor(&map));
-        let partitions = match topic.num_partitions {
-            -1 => self.default_partitions(&map),
-            asked => asked as u32,
+        Topic::check_name(&topic.name)?;
+        // A tool that makes sure of a topic ignores only the error that it exists, so that comes first.
+        let (partitions, configs) = match self.check_topic(topic) {
+            Ok(checked) => checked,
+            Err(error) => return self.check_free(&topic.name).and(Err(error)),
         };
-        if !(1..=all).contains(&partitions) {
-            let why = format!("a topic of this cluster has 1 to {all} partitions");
-            return Err(KafkaError::new(Code::InvalidPartitions, why));
-        } else if topic.replication_factor != -1
-            && !(1..=replicas).contains(&topic.replication_factor)
-        {
-            let why = format!("every topic of this cluster has {replicas} replicas");
-            return Err(KafkaError::new(Code::InvalidReplicationFactor, why));
-        } else if !topic.assignments.is_empty() {
-            return Err(KafkaError::new(Code::InvalidReplicaAssignment, PLACES_REPLICAS));
-        }
-        let asked = topic.configs.iter().map(|it| (it.name.as_str(), it.value.as_deref()));
-        let configs = configs::topic::check_all(&map, asked)?;
         if validate_only {
             self.check_free(&topic.name)?;
         } else {
@@ -138,6 +123,34 @@ impl<H: BrokerBackend> Broker<H> {
             self.alter_cluster(change, deadline).await?;
         }
         Ok((partitions, configs))
+    }
+
+    /// Checks a new topic in the order that Kafka does. Returns its number of partitions, and its settings.
+    fn check_topic(&self, topic: &CreatableTopic) -> Result<(u32, TopicConfigs), KafkaError> {
+        let map = self.backend.map();
+        let asked = topic.configs.iter().map(|it| (it.name.as_str(), it.value.as_deref()));
+        let configs = configs::topic::check_all(&map, asked)?;
+        let (all, replicas) = (map.settings.partitions, replication_factor(&map));
+        let (count, factor) = (topic.num_partitions, topic.replication_factor);
+        let partitions = if count == -1 { self.default_partitions(&map) } else { count as u32 };
+        let wrong_factor = || {
+            let why = format!("every topic of this cluster has {replicas} replicas");
+            Err(KafkaError::new(Code::InvalidReplicationFactor, why))
+        };
+        if !topic.assignments.is_empty() {
+            let is_alone = (count, factor) == (-1, -1);
+            let code = if is_alone { Code::InvalidReplicaAssignment } else { Code::InvalidRequest };
+            Err(KafkaError::new(code, PLACES_REPLICAS))
+        } else if factor < 1 && factor != -1 {
+            wrong_factor()
+        } else if !(1..=all).contains(&partitions) {
+            let why = format!("a topic of this cluster has 1 to {all} partitions");
+            Err(KafkaError::new(Code::InvalidPartitions, why))
+        } else if factor > replicas {
+            wrong_factor()
+        } else {
+            Ok((partitions, configs))
+        }
     }
 
     pub(crate) fn default_partitions(&self, map: &ClusterMap) -> u32 {
@@ -153,20 +166,15 @@ impl<H: BrokerBackend> Broker<H> {
         let counts = request.topics.iter().map(|topic| &topic.name).counts();
         let map = self.map_for(requester).await;
         for asked in request.topics.iter().unique_by(|topic| &topic.name) {
-            let grow = |map: &ClusterMap, topic: Topic| match counts[&asked.name] {
-                1 => growth(map, topic, asked),
+            let grow = |map: &ClusterMap, topic: Topic| growth(map, topic, asked);
+            let (name, validate_only) = (&asked.name, request.validate_only);
+            let grown = match counts[name] {
+                1 => {
+                    self.alter_topic(requester, map.clone(), name, validate_only, deadline, grow)
+                        .await
+                }
                 _ => Err(KafkaError::new(Code::InvalidRequest, NAMED_TWICE)),
             };
-            let grown = self
-                .alter_topic(
-                    requester,
-                    map.clone(),
-                    &asked.name,
-                    request.validate_only,
-                    deadline,
-                    grow,
-                )
-                .await;
             let (code, why) = KafkaError::code_and_message(&grown);
             let result = CreatePartitionsTopicResult::default().with_name(asked.name.clone());
             results.push(result.with_error_code(code).with_error_message(why));
@@ -215,11 +223,16 @@ impl<H: BrokerBackend> Broker<H> {
         let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
         let by_name = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
         let asked = by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id)));
-        let map = self.map_for(requester).await;
-        for (name, id) in asked {
+        let (asked, map) = (asked.collect_vec(), self.map_for(requester).await);
+        let counts = asked.iter().counts();
+        for asked @ (name, id) in asked.iter().unique() {
+            let (name, id) = (name.clone(), *id);
             let topic = map.as_deref().map_err(|it| it.code);
             let topic = topic.and_then(|map| Topic::find(map, name.as_ref(), id));
+            let invalid = |why| Err(KafkaError::new(Code::InvalidRequest, why));
             let dropped = match topic {
+                _ if counts[asked] > 1 => invalid(NAMED_TWICE),
+                _ if name.is_some() != id.is_nil() => invalid("give either a name or an ID"),
                 Ok(topic) => self.drop_topic(topic, !id.is_nil(), deadline).await,
                 Err(code) => Err(code.into()),
             };

@@ -1,4 +1,4 @@
-//! AlterConfigs, which replaces all of a topic's settings, and IncrementalAlterConfigs, which edits
+//! AlterConfigs, which replaces all of a topic's or a group's settings, and IncrementalAlterConfigs, which edits
 //! some of them.
 
 use itertools::Itertools;
@@ -16,6 +16,7 @@ use super::topic::{self, Setting, invalid, items};
 use super::{BROKER, GROUP, TOPIC};
 use crate::error::KafkaError;
 use crate::requester::{ConfirmedMap, Requester};
+use crate::topic_partition::Topic;
 use crate::topics::deadline;
 use crate::{Broker, BrokerBackend};
 
@@ -40,15 +41,28 @@ impl<H: BrokerBackend> Broker<H> {
                 request.resources.iter().map(|it| it.resource_type).contains(&TOPIC),
             )
             .await;
-        for resource in request.resources {
-            let replace = |map: &ClusterMap, _| {
-                let asked = resource.configs.iter();
-                topic::check_all(map, asked.map(|it| (it.name.as_str(), it.value.as_deref())))
-            };
+        let counts =
+            request.resources.iter().map(|it| (it.resource_type, &it.resource_name)).counts();
+        for resource in &request.resources {
             let (kind, name) = (resource.resource_type, resource.resource_name.clone());
-            let altered = self
-                .alter_resource(requester, &map, kind, &name, request.validate_only, replace)
-                .await;
+            let asked =
+                || resource.configs.iter().map(|it| (it.name.as_str(), it.value.as_deref()));
+            let altered = async {
+                check_form(counts[&(kind, &name)], asked().map(|it| (it.0, it.1.is_some())))?;
+                if kind == GROUP {
+                    let replace = |all: &mut GroupSettings| {
+                        *all = GroupSettings::default();
+                        asked().try_for_each(|(name, value)| all.set(name, value)).map_err(invalid)
+                    };
+                    return self
+                        .alter_group_settings(requester, &name, request.validate_only, replace)
+                        .await;
+                }
+                let replace = |map: &ClusterMap, _| topic::check_all(map, asked());
+                self.alter_resource(requester, &map, kind, &name, request.validate_only, replace)
+                    .await
+            };
+            let altered = altered.await;
             let (code, why) = KafkaError::code_and_message(&altered);
             let result = alter_configs_response::AlterConfigsResourceResponse::default();
             let result = result.with_resource_type(kind).with_resource_name(name);
@@ -69,17 +83,21 @@ impl<H: BrokerBackend> Broker<H> {
                 request.resources.iter().map(|it| it.resource_type).contains(&TOPIC),
             )
             .await;
-        for resource in request.resources {
+        let counts =
+            request.resources.iter().map(|it| (it.resource_type, &it.resource_name)).counts();
+        for resource in &request.resources {
             let edit = |map: &ClusterMap, configs| {
-                if !resource.configs.iter().map(|it| &it.name).all_unique() {
-                    return Err(KafkaError::new(Code::InvalidRequest, "a setting is named twice"));
-                }
                 let edited =
                     resource.configs.iter().try_fold(configs, |all, it| edit(map, all, it));
                 edited.map(|configs| topic::abridge(map, configs))
             };
             let (kind, name) = (resource.resource_type, resource.resource_name.clone());
-            let altered = if kind == GROUP {
+            let is_whole =
+                |it: &AlterableConfig| it.value.is_some() || it.config_operation == DELETE;
+            let asked = resource.configs.iter().map(|it| (it.name.as_str(), is_whole(it)));
+            let altered = if let Err(error) = check_form(counts[&(kind, &name)], asked) {
+                Err(error)
+            } else if kind == GROUP {
                 let edit = |it: &mut _| resource.configs.iter().try_for_each(|e| edit_group(it, e));
                 self.alter_group_settings(requester, &name, request.validate_only, edit).await
             } else {
@@ -112,6 +130,8 @@ impl<H: BrokerBackend> Broker<H> {
                 "this request cannot alter such a resource",
             ));
         }
+        self.authorize(Right::Admin, name)?;
+        Topic::check_name(name)?;
         self.alter_topic(
             requester,
             map.clone(),
@@ -126,6 +146,24 @@ impl<H: BrokerBackend> Broker<H> {
         )
         .await
     }
+}
+
+/// Checks the form of a change to a resource that the request names `times`. Each setting comes with
+/// whether it has a value, if it needs one.
+fn check_form<'a>(
+    times: usize,
+    mut settings: impl Iterator<Item = (&'a str, bool)> + Clone,
+) -> Result<(), KafkaError> {
+    let why = if times > 1 {
+        "the resource is named twice"
+    } else if !settings.clone().map(|it| it.0).all_unique() {
+        "a setting is named twice"
+    } else if !settings.all(|it| it.1) {
+        "a setting has no value"
+    } else {
+        return Ok(());
+    };
+    Err(KafkaError::new(Code::InvalidRequest, why))
 }
 
 fn edit_group(settings: &mut GroupSettings, edit: &AlterableConfig) -> Result<(), KafkaError> {

@@ -24,6 +24,8 @@ use crate::{Broker, BrokerBackend};
 /// Kafka's codes for the types of resource.
 const TOPIC: i8 = 2;
 const BROKER: i8 = 4;
+const BROKER_LOGGER: i8 = 8;
+const CLIENT_METRICS: i8 = 16;
 const GROUP: i8 = 32;
 /// Kafka's codes for where a setting's value came from.
 const SET_FOR_TOPIC: i8 = 1;
@@ -41,7 +43,7 @@ impl<H: BrokerBackend> Broker<H> {
         self.map_for_resources(requester, has_topic).await
     }
 
-    /// Other kinds of resource have no settings.
+    /// Loggers and clients' metrics have no settings.
     pub(crate) async fn describe_configs(
         &self,
         request: DescribeConfigsRequest,
@@ -56,11 +58,13 @@ impl<H: BrokerBackend> Broker<H> {
             let settings = match resource.resource_type {
                 TOPIC => map.as_ref().map_err(Clone::clone).and_then(|map| {
                     self.authorize_describe(name)?;
+                    Topic::check_name(name)?;
                     Ok(Found::Topic(map, Topic::named(map, name)?))
                 }),
                 BROKER => self.describe_broker(&self.backend.map(), name).map(Found::Other),
                 GROUP => self.readable_group_settings(name).await.map(Found::Group),
-                _ => Ok(Found::Other(Vec::new())),
+                BROKER_LOGGER | CLIENT_METRICS => Ok(Found::Other(Vec::new())),
+                _ => Err(KafkaError::new(Code::InvalidRequest, "no resource has this type")),
             };
             found.push((resource, settings));
         }

@@ -28,11 +28,11 @@ const SEGMENT_MS: &str = "segment.ms";
 const TIMESTAMP_AFTER_MS: &str = "message.timestamp.after.max.ms";
 const TIMESTAMP_BEFORE_MS: &str = "message.timestamp.before.max.ms";
 const TIMESTAMP_DIFFERENCE_MS: &str = "message.timestamp.difference.max.ms";
+const TIMESTAMP_TYPE: &str = "message.timestamp.type";
 
+const LOG_APPEND_TIME: &str = "LogAppendTime";
 const NEVER: &str = "9223372036854775807";
 const WEEK_MS: &str = "604800000";
-/// Kafka's default. Kore could not store a record that is much larger.
-const MESSAGE_BYTES_MAX: i32 = limits::EVENT_BYTES as i32 + 12;
 /// This many settings of the usual sizes fit in what the map allows a topic.
 const VERBATIM_SETTINGS_MAX: usize = 26;
 
@@ -88,13 +88,13 @@ pub const SETTINGS: &[Setting] = {
         setting("local.retention.ms", "log.local.retention.ms", "-2", AtLeast(-2)),
         setting(MAX_COMPACTION_LAG_MS, "log.cleaner.max.compaction.lag.ms", NEVER, AtLeast(1)),
         setting(MAX_RECORD_BYTES, MAX_RECORD_BYTES, "2147483639", Between(1, i32::MAX)),
-        setting(MAX_MESSAGE_BYTES, "message.max.bytes", "1048588", Between(0, MESSAGE_BYTES_MAX)),
+        setting(MAX_MESSAGE_BYTES, "message.max.bytes", "1048588", Between(0, i32::MAX)),
         setting("message.downconversion.enable", "", "true", Flag),
         setting("message.format.version", "", "3.0-IV1", Text),
         setting(TIMESTAMP_AFTER_MS, "log.message.timestamp.after.max.ms", NEVER, AtLeast(0)),
         setting(TIMESTAMP_BEFORE_MS, "log.message.timestamp.before.max.ms", NEVER, AtLeast(0)),
         setting(TIMESTAMP_DIFFERENCE_MS, "", NEVER, AtLeast(0)),
-        setting("message.timestamp.type", "log.message.timestamp.type", "CreateTime", OneOf(&["CreateTime"])),
+        setting(TIMESTAMP_TYPE, "log.message.timestamp.type", "CreateTime", OneOf(&["CreateTime", LOG_APPEND_TIME])),
         setting("min.cleanable.dirty.ratio", "log.cleaner.min.cleanable.ratio", "0.5", Ratio),
         setting(MIN_COMPACTION_LAG_MS, "log.cleaner.min.compaction.lag.ms", "0", AtLeast(0)),
         setting(MIN_INSYNC_REPLICAS, "min.insync.replicas", "", UpToMajority),
@@ -254,17 +254,31 @@ impl Topic<'_> {
 
     /// The topic's own limit on the size of a produced record batch.
     pub fn message_bytes_max(&self) -> Option<usize> {
-        self.number(MAX_MESSAGE_BYTES)
+        self.parsed(MAX_MESSAGE_BYTES)
+    }
+
+    /// Whether its records get the time of their commit, in place of their producer's.
+    pub fn has_log_append_time(&self) -> bool {
+        self.parsed(TIMESTAMP_TYPE)
+            .is_some_and(|it: String| it.eq_ignore_ascii_case(LOG_APPEND_TIME))
+    }
+
+    /// As in Kafka, a topic whose policy lacks `delete` is a table, whose oldest records still count.
+    pub fn allows_deleting_records(&self) -> bool {
+        let configs = self.configs();
+        configs
+            .get(CLEANUP_POLICY)
+            .is_none_or(|it| it.is_empty() || items(it).any(|it| it == "delete"))
     }
 
     /// Checks produced records against the topic's own limits on their timestamps and sizes.
     pub fn check_records(&self, records: &[Append], now: Timestamp) -> Result<(), KafkaError> {
         let bound = |name| {
-            self.number(name).or_else(|| self.number(TIMESTAMP_DIFFERENCE_MS)).unwrap_or(u64::MAX)
+            self.parsed(name).or_else(|| self.parsed(TIMESTAMP_DIFFERENCE_MS)).unwrap_or(u64::MAX)
         };
         let times = now.0.saturating_sub(bound(TIMESTAMP_BEFORE_MS))
             ..=now.0.saturating_add(bound(TIMESTAMP_AFTER_MS));
-        let bytes_max = self.number(MAX_RECORD_BYTES);
+        let bytes_max = self.parsed(MAX_RECORD_BYTES);
         for Append { event, .. } in records {
             if let Some(Timestamp(time)) = event.created.filter(|it| !times.contains(&it.0)) {
                 let why = format!("the timestamp {time} is outside the topic's range, {times:?}");
@@ -277,7 +291,7 @@ impl Topic<'_> {
         Ok(())
     }
 
-    fn number<T: FromStr>(&self, setting: &str) -> Option<T> {
+    fn parsed<T: FromStr>(&self, setting: &str) -> Option<T> {
         self.stored_configs()?.get(setting)?.parse().ok()
     }
 }

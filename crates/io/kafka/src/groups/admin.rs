@@ -80,7 +80,7 @@ impl<H: BrokerBackend> Broker<H> {
         requester: &Requester<'_>,
     ) -> DeleteGroupsResponse {
         let mut response = DeleteGroupsResponse::default();
-        for id in request.groups_names {
+        for id in request.groups_names.into_iter().unique().collect_vec() {
             let code =
                 code_of(&self.change_group(requester, name(&id), GroupRequest::Delete).await);
             response

@@ -308,7 +308,11 @@ impl<H: BrokerBackend> Broker<H> {
         if !is_held || self.backend.leader(topic_partition.raft_partition).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
         }
-        let (unpacked, _permit) = self.unpack(&produced, &connection.unpacking).await?;
+        let (mut unpacked, _permit) = self.unpack(&produced, &connection.unpacking).await?;
+        if topic.has_log_append_time() {
+            // An event with no time of its own has that of its commit.
+            unpacked.events.iter_mut().for_each(|it| it.created = None);
+        }
         let leads = self.backend.leader(topic_partition.raft_partition) == Some(self.backend.id());
         attempt.bundle = (leads && !produced.is_transactional)
             .then(|| produced.bundle(&unpacked, self.config.compresses))

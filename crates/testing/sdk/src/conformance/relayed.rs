@@ -235,12 +235,15 @@ impl Relayed<'_> {
     async fn odd_events(&self) -> Result<()> {
         let (job, admin) =
             (ProcessorJob { gives_up_at: 2, ..self.processors.prepare("odd").await? }, self.admin);
-        let events = [(5000, Some(-1000)), (5000, Some(i64::MIN)), ((1 << 20) - 3, None)].map(
-            |(bytes, ms)| Event {
-                created: ms.map(|it| Timestamp(it.cast_unsigned())),
-                ..Event::new("key", "x".repeat(bytes))
-            },
-        );
+        let events = [
+            (5000, Some(-1000)),
+            (5000, Some(i64::MIN)),
+            (kore_model::limits::EVENT_BYTES - 3, None),
+        ]
+        .map(|(bytes, ms)| Event {
+            created: ms.map(|it| Timestamp(it.cast_unsigned())),
+            ..Event::new("key", "x".repeat(bytes))
+        });
         for stream in [&*job.stream, "retries"] {
             admin.create_stream(stream, Some(1), Retention::default()).await?;
         }

@@ -277,6 +277,49 @@ async fn a_compacted_topic_lets_records_be_deleted_while_its_retention_is_finite
 }
 
 #[tokio::test]
+async fn records_may_be_deleted_if_the_policy_has_delete_though_they_never_expire() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(wire.produce(0, batch(&[Event::new("key", "value")])).await, Ok(0));
+    let both = [(SET, "cleanup.policy", "compact,delete"), (SET, "retention.ms", "-1")];
+    assert_eq!(wire.alter(&both).await, Ok(()));
+    assert_eq!(wire.delete_before(1).await, Ok(1));
+}
+
+#[tokio::test]
+async fn with_log_append_time_a_record_has_the_time_of_its_commit() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let settings = [
+        (SET, "message.timestamp.type", "LogAppendTime"),
+        (SET, "message.timestamp.before.max.ms", "1"),
+    ];
+    assert_eq!(wire.alter(&settings).await, Ok(()));
+    // The larger would otherwise be stored as it came.
+    for (offset, bytes) in [(0, 1), (1, 100_000)] {
+        let old =
+            Event { created: Some(kore_model::Timestamp(5)), ..Event::new("k", vec![0; bytes]) };
+        assert_eq!(wire.produce(0, batch(&[old])).await, Ok(offset));
+    }
+    let fetch =
+        kore_client::Fetch::new(STREAM, kore_model::StreamPartition(0), kore_client::Start::OLDEST);
+    let page = kore.client.fetch(fetch).await.unwrap();
+    assert_eq!(Vec::from_iter(page.records().map(|it| it.unwrap().event.created)), [None; 2]);
+}
+
+#[tokio::test]
+async fn a_record_of_megabytes_is_taken_if_it_fits_the_topics_limit_when_compressed() {
+    let kore = Kore::start(3).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(wire.alter(&[(SET, "max.message.bytes", "2097152")]).await, Ok(()));
+    let large = [Event::new("", vec![b'x'; kore_model::limits::EVENT_BYTES])];
+    assert_eq!(wire.produce(0, batch(&large)).await, Err(Code::MessageTooLarge));
+    assert_eq!(wire.produce(0, zstd(stamped(7, 0, 0, &large))).await, Ok(0));
+    assert_eq!(wire.offsets(0).await, Ok(vec![0]));
+    assert_eq!(kore.values(0).await.concat().len(), kore_model::limits::EVENT_BYTES);
+}
+
+#[tokio::test]
 async fn a_compacted_topic_keeps_the_latest_record_of_each_key_at_its_offset() {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
@@ -309,19 +352,20 @@ async fn a_fetch_reads_on_past_a_segment_whose_last_records_are_gone() {
     let kore = Kore::start(1).await;
     let mut wire = Wire::to(&kore, 0).await;
     let put = |key: &'static str| Event::new(key, "value");
-    for event in [put("a"), put("b"), Event { value: None, ..put("b") }] {
-        wire.produce(0, batch(&[event])).await.unwrap();
+    let tombstones = ["b", "c"].map(|key| Event { value: None, ..put(key) });
+    for sent in [&[put("a")][..], &[put("b")], &tombstones] {
+        wire.produce(0, batch(sent)).await.unwrap();
     }
-    let compact = [
-        (SET, "cleanup.policy", "compact"),
-        (SET, "max.compaction.lag.ms", "1"),
-        (SET, "delete.retention.ms", "1"),
-    ];
+    let compact = [(SET, "cleanup.policy", "compact"), (SET, "max.compaction.lag.ms", "1")];
     assert_eq!(wire.alter(&compact).await, Ok(()));
-    until("the tombstone is purged", async || wire.offsets(0).await == Ok(vec![0])).await;
-    assert_eq!(wire.alter(&[(DELETE, "max.compaction.lag.ms", "")]).await, Ok(()));
-    assert_eq!(wire.produce(0, batch(&[put("c")])).await, Ok(3));
-    assert_eq!(wire.offsets(1).await, Ok(vec![3]));
+    until("it is compacted", async || wire.offsets(0).await == Ok(vec![0, 2, 3])).await;
+    // The next record stays in a segment of its own.
+    let lags = [(DELETE, "max.compaction.lag.ms", ""), (SET, "min.compaction.lag.ms", "3600000")];
+    assert_eq!(wire.alter(&lags).await, Ok(()));
+    assert_eq!(wire.produce(0, batch(&[put("d")])).await, Ok(4));
+    assert_eq!(wire.alter(&[(SET, "delete.retention.ms", "1")]).await, Ok(()));
+    until("the tombstones are purged", async || !wire.offsets(0).await.unwrap().contains(&3)).await;
+    assert_eq!(wire.offsets(1).await, Ok(vec![4]));
 }
 
 #[tokio::test]

@@ -58,7 +58,7 @@ async fn a_bad_record_batch_is_refused_and_writes_nothing() {
         (altered(sound.clone(), |bytes| bytes[22] = 1), Code::InvalidRecord),
         (altered(sound.clone(), |bytes| bytes[22] = 7), Code::UnsupportedCompressionType),
         (batch(&[sized(limits::EVENT_BYTES + 1)]), Code::MessageTooLarge),
-        (zstd(batch(&vec![sized(limits::EVENT_BYTES); 64])), Code::MessageTooLarge),
+        (zstd(batch(&vec![sized(1 << 20); 64])), Code::MessageTooLarge),
     ] {
         assert_eq!(wire.produce(0, records).await, Err(code));
     }

@@ -1,6 +1,7 @@
 //! The Kafka protocol, request by request. Real clients are in `crates/testing/kafka-clients/conformance`.
 
 pub mod admin;
+mod admin_errors;
 mod exactly_once;
 mod fetching;
 mod greedy_users;

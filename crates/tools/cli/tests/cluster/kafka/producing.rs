@@ -168,7 +168,9 @@ async fn a_pipelined_record_batch_is_not_appended_without_the_one_before_it() {
         PRODUCER,
         0,
         10,
-        &events((0..10).map(|n| "x".repeat(if n == 0 { 1 << 20 } else { 1 }))),
+        &events(
+            (0..10).map(|n| "x".repeat(if n == 0 { kore_model::limits::EVENT_BYTES } else { 1 })),
+        ),
     );
     let answers = pipeline(&mut wire, [ten(0), too_large, ten(20), ten(30)]).await;
     let again = Err(Code::NotEnoughReplicas);

@@ -154,11 +154,11 @@ async fn a_setting_is_accepted_only_if_kore_does_as_much_as_it_asks() {
     let mut wire = Wire::to(&kore, 0).await;
     for (name, accepted, refused) in [
         ("min.insync.replicas", &["1", "2"][..], &["3", "0", "many"][..]),
-        ("max.message.bytes", &["0", "1000", "1048588"], &["-1", "10485760"]),
+        ("max.message.bytes", &["0", "1000", "10485760"], &["-1", "2147483648"]),
         ("compression.type", &["producer", "uncompressed", "zstd"], &["brotli"]),
         ("compression.zstd.level", &["-5", "22"], &["23"]),
         ("remote.storage.enable", &["true", "False"], &["yes"]),
-        ("message.timestamp.type", &["CreateTime"], &["LogAppendTime"]),
+        ("message.timestamp.type", &["CreateTime", "LogAppendTime"], &["Never"]),
         ("retention.bytes", &["-2"], &["1.5"]),
         ("retention.hours", &[], &["1"]),
         ("unclean.leader.election.enable", &["false"], &["true"]),
