@@ -56,33 +56,40 @@ pub async fn pass_tombstone(
     kore: &kore_client::Client,
 ) -> Result<()> {
     let (topic, soon) = (&*format!("{client}-purged"), Duration::from_millis(100));
-    let retention = |max_lag| {
-        let compaction = Compaction { tombstone_age: soon, min_lag: Duration::ZERO, max_lag };
+    let hour = Duration::from_secs(3600);
+    let retention = |tombstone_age, min_lag, max_lag| {
+        let compaction = Compaction { tombstone_age, min_lag, max_lag };
         Retention { compaction: Some(compaction), ..Retention::default() }
     };
-    kore.create_stream(topic, Some(1), retention(soon)).await?;
-    let tombstone = Event { value: None, ..Event::new("b", "") };
-    for event in [Event::new("a", "1"), Event::new("b", "1"), tombstone] {
-        kore.append(topic, event).await?;
-    }
-    wait::until(async || {
-        let page = kore.fetch(Fetch::new(topic, ONLY, Start::OLDEST)).await?;
-        ensure!(
-            page.next == Offset(3) && page.records().count() == 1,
-            "the tombstone is still there"
-        );
-        Ok(())
-    })
-    .await?;
-    // Another pass would merge that segment with the next.
-    let retention = Some(retention(Duration::from_secs(3600)));
-    kore.alter_stream(topic, StreamChange { retention, ..StreamChange::default() }).await?;
-    kore.append(topic, Event::new("c", "1")).await?;
+    let alter = |it| {
+        kore.alter_stream(topic, StreamChange { retention: Some(it), ..StreamChange::default() })
+    };
+    let await_offsets = |expected: &'static [u64]| {
+        wait::until(async move || {
+            let page = kore.fetch(Fetch::new(topic, ONLY, Start::OLDEST)).await?;
+            let found = page.records().map(|it| it.map(|it| it.offset.0));
+            let mut found = found.collect::<Result<Vec<_>, _>>()?;
+            found.retain(|&it| it < 4);
+            ensure!(found == expected, "it has the offsets {found:?}");
+            Ok(())
+        })
+    };
+    kore.create_stream(topic, Some(1), retention(hour, Duration::ZERO, soon)).await?;
+    // The first tombstone's age counts for both, though the second is the partition's last record.
+    let tombstones = ["b", "c"].map(|key| Event { value: None, ..Event::new(key, "") });
+    let events = [Event::new("a", "1"), Event::new("b", "1")].into_iter().chain(tombstones);
+    kore.commit(events.fold(kore_model::Batch::new(), |batch, it| batch.append(topic, it))).await?;
+    await_offsets(&[0, 2, 3]).await?;
+    // The next event is too young for a pass, so it stays in a segment of its own.
+    alter(retention(hour, hour, hour)).await?;
+    kore.append(topic, Event::new("d", "1")).await?;
+    alter(retention(soon, hour, hour)).await?;
+    await_offsets(&[0]).await?;
     let role = Role::Consume { group: topic, isolation: Isolation::ReadUncommitted };
     let mut member = Member::new(client, drivers.start("purged", client, topic, role)?);
     wait::until(async || {
         let got: Vec<_> = member.got().iter().map(|it| it.offset.0).collect();
-        ensure!(got.contains(&0) && got.contains(&3), "it got {got:?}, and {:?}", member.check());
+        ensure!(got.contains(&0) && got.contains(&4), "it got {got:?}, and {:?}", member.check());
         Ok(())
     })
     .await?;

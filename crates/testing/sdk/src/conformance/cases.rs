@@ -81,14 +81,14 @@ async fn wrong_token(library: &Library, access: &Access) -> Result<()> {
     }
 }
 
-/// Creates a stream of three events. The last two are a key and its tombstone, and both are purged.
-pub async fn create_with_purged_end(admin: &Client, name: &str) -> Result<()> {
+/// Creates a stream of three events. The first two are a key and its tombstone, and both are purged.
+pub async fn create_with_purged_start(admin: &Client, name: &str) -> Result<()> {
     let soon = Duration::from_millis(1);
     let compaction = Compaction { tombstone_age: soon, min_lag: Duration::ZERO, max_lag: soon };
     let retention = Retention { compaction: Some(compaction), ..Retention::default() };
     admin.create_stream(name, Some(1), retention).await?;
     let tombstone = Event { value: None, ..Event::new("b", "") };
-    let events = [Event::new("a", "kept"), Event::new("b", "purged"), tombstone];
+    let events = [Event::new("b", "purged"), tombstone, Event::new("a", "kept")];
     admin.commit(events.into_iter().fold(Batch::new(), |batch, it| batch.append(name, it))).await?;
     let fetch = Fetch::new(name, StreamPartition(0), Start::OLDEST);
     let is_purged = async || {
@@ -353,7 +353,7 @@ impl Cases<'_> {
 
     async fn compacted_end(&self) -> Result<()> {
         let name = format!("{}.compacted", self.name);
-        create_with_purged_end(self.admin, &name).await?;
+        create_with_purged_start(self.admin, &name).await?;
         let join = json!({"op": "join", "reader": "folder", "stream": name, "group": name, "session_timeout_ms": 30_000});
         self.done(join).await?;
         self.poll_until_committed("folder", &name, 3).await?;

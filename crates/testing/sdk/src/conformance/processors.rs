@@ -5,7 +5,7 @@ use kore_client::{Client, DeadLetter, EventRetry, Fetch, Start};
 use kore_model::{Append, Batch, Event, Key, Offset, Retention, StreamPartition};
 use kore_sdk_tests::messages::{Done, Op, ProcessorJob};
 
-use super::cases::{create_with_purged_end, until};
+use super::cases::{create_with_purged_start, until};
 use crate::driver::{Access, Driver, Library};
 
 /// How often a case repeats a failure that must make no dead letter.
@@ -20,7 +20,7 @@ pub struct Processors<'a> {
 impl Processors<'_> {
     pub async fn compacted_end(&self) -> Result<()> {
         let job = self.prepare("folded").await?;
-        create_with_purged_end(self.admin, &job.stream).await?;
+        create_with_purged_start(self.admin, &job.stream).await?;
         self.run(&job, self.catch_up(&job)).await?.context("it crashed")?;
         self.check(&job, &["kept"], &[]).await
     }
