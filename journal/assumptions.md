@@ -2,8 +2,18 @@
 
 **An assumption stays only if a run that breaks it reads the same, to every node that must answer, as a run in which another promise dictates the answer. What Kore could prevent at a price is a known issue.**
 
-[The guarantees](../docs/guarantees.md#assumptions) list the six. Each argument below gives two runs. A node acts on its memory, its disk, its clocks and its messages, so it acts alike where those are alike.
+[The guarantees](../docs/guarantees.md#assumptions) list the six, and a seventh that is [the site lease's](site-lease.md#what-it-assumes). Each argument below gives two runs. A node acts on its memory, its disk, its clocks and its messages, so it acts alike where those are alike.
 All is for three replicas, and is argued unless it names a prototype or a test.
+
+| Kore assumes that | why it cannot check | test |
+|---|---|---|
+| A majority's disks do not forget, and a sync is honest. | Old copies on all voters look like a power cut at the moment of the copies, after which the cluster must serve. | `a_learner_that_has_what_all_old_voters_lack_reports_it_and_can_be_recovered_from` |
+| No machine is resumed from a snapshot of its memory without a sign. | Kore sees a resume by its peers, its clocks or `/dev/vmclock0`. With no sign, the node has the same memory, disk and messages as one that was only paused. | `a_resume_that_leaves_no_sign_loses_only_the_writes_since_its_snapshot` |
+| An operator's `trust-disk`, `recover`, `init`, `standby forget` or `--site-is-stopped` is true. | The nodes hear the same from a dead peer as from one that is cut off. | the fault scenarios `trust-disk` and `lost-majority` |
+| Most wall clocks are right when the cluster is founded, and the monotonic clocks do not run fast on most of the machines. | There is no other source of time. | `one_fast_clock_of_three_ends_no_key_early` |
+| Clocks that are called synchronised, or are accepted, were right at both ends of a stop. | A weekend with right clocks reads the same as a second with fast ones. | `no_request_id_ends_early_even_if_every_kernel_lies` |
+| No majority of a partition's machines is paused with all its clocks. | Those machines see the same as running ones whose peers have failed. | `a_pause_of_all_machines_prolongs_a_key_by_no_more_than_the_pause`, `commit_time_is_early_by_no_more_than_a_pause_of_leader_and_follower` |
+| A first site's monotonic clocks lose under a tenth against that of `promote`, and no running standby's directory is copied. | The sites share no clock, and a copy has the original's token. | `a_site_outlasts_its_store_and_serves_nothing_once_its_standby_is_promoted` |
 
 ## A majority's disks do not forget
 
