@@ -71,3 +71,5 @@ Comparing with a later backup was not built: the case that matters has none.
 `crates/testing/sim/src/backup/leases.rs` runs the real follower, renewers and promoter against a simulated cluster, with all of the first seven cases but the second location. `lost_site.rs` has them on real processes.
 
 Of its first 600 seeds, one found a site that stopped in an outage of the store. A renewal waited 2 s for a lost message, half of that test's lease. It now waits an eighth of the lease at most.
+
+The promise check paused `follow` seconds after the standby had started, and the site stopped. A node learned the number of the standby's nodes only from `follow`, and ignored its grants until then. A grant now has that number.

@@ -30,7 +30,7 @@ pub struct SiteLeaseId(pub u64);
 pub struct SiteLeaseTerms {
     pub id: SiteLeaseId,
     pub length: Duration,
-    /// For each node of the standby, the first [`Seat::holder`] that still counts. None ever falls.
+    /// For each node of the standby, the first [`Seat::holder`] that still counts, or 0 if it is absent. None ever falls.
     pub holders: Vec<u32>,
 }
 
@@ -48,7 +48,8 @@ pub struct Seat {
 pub enum Grantor {
     /// The location's continuous backup, which has read the store.
     Follower(SiteLeaseTerms),
-    Standby(SiteLeaseId, Seat),
+    /// One directory of a standby that has so many nodes. The store fixes that number for the lease.
+    Standby { lease: SiteLeaseId, seat: Seat, nodes: usize },
 }
 
 /// What a continuous backup has found in its store, or an operator knows.
@@ -63,7 +64,7 @@ pub enum StandbyChange {
 
 impl SiteLeaseTerms {
     pub fn admits(&self, seat: Seat) -> bool {
-        self.holders.get(seat.node).is_some_and(|&first| seat.holder >= first)
+        self.holders.get(seat.node).is_none_or(|&first| seat.holder >= first)
     }
 }
 

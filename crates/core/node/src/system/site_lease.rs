@@ -24,12 +24,13 @@ impl SiteLeases {
     pub fn grant(&mut self, grantor: &Grantor, as_of: Instant, standby: &StandbyState) {
         let (id, ends) = match *grantor {
             Grantor::Follower(ref terms) => (terms.id, as_of + terms.length),
-            Grantor::Standby(id, seat) => {
+            Grantor::Standby { lease: id, seat, nodes } => {
                 let Some(terms) = standby.lease(id).filter(|it| it.admits(seat)) else { return };
                 let own = self.seats.entry((id, seat.node)).or_default();
                 *own = (*own).max(as_of + terms.length);
                 let of = |node| self.seats.get(&(id, node)).copied().unwrap_or_default();
-                (id, (0..terms.holders.len()).map(of).min().unwrap_or_default())
+                // Some node among the first of that many has given no grant, if any has not.
+                (id, (0..nodes.min(self.seats.len() + 1)).map(of).min().unwrap_or_default())
             }
         };
         let known = self.ends.entry(id).or_default();
@@ -93,8 +94,23 @@ mod tests {
             (1, 1, 40, 70),
             (0, 0, 50, 100),
         ] {
-            let grantor = Grantor::Standby(SiteLeaseId(1), Seat { node, holder });
+            let grantor =
+                Grantor::Standby { lease: SiteLeaseId(1), seat: Seat { node, holder }, nodes: 2 };
             leases.grant(&grantor, at(time), &standby);
+            assert_eq!(leases.end(&standby), at(end));
+        }
+    }
+
+    #[test]
+    fn a_standby_extends_the_lease_though_the_map_has_yet_to_hear_of_its_machines() {
+        let (mut leases, standby) = (SiteLeases::default(), map_with(&[terms(1, &[])]));
+        for (node, end) in [(0, 0), (1, 70)] {
+            let grantor = Grantor::Standby {
+                lease: SiteLeaseId(1),
+                seat: Seat { node, holder: 0 },
+                nodes: 2,
+            };
+            leases.grant(&grantor, at(10), &standby);
             assert_eq!(leases.end(&standby), at(end));
         }
     }

@@ -65,7 +65,11 @@ impl Renewer {
         let seats = self.take_seats(lease).await?;
         let (number, last) = repository.last_step().await?;
         let may_renew = !last.is_some_and(Promotion::ends_lease);
-        let grants = seats.iter().filter(|_| may_renew).map(|&it| Grantor::Standby(lease.id, it));
+        let grants = seats.iter().filter(|_| may_renew).map(|&seat| Grantor::Standby {
+            lease: lease.id,
+            seat,
+            nodes: self.standby.nodes,
+        });
         self.grants.replace(grants.collect());
         for path in seats.iter().filter(|_| !may_renew).map(|&it| lease.stop_path(it, number)) {
             if !repository.exists(&path).await? {

@@ -39,7 +39,6 @@ async fn protect(kore: &Kore, store: &Store, nodes: usize) -> (Running, Cluster,
     for machine in &machines {
         await_renewal(machine).await;
     }
-    await_renewers(kore, nodes).await;
     (follower, second, machines)
 }
 
@@ -69,12 +68,6 @@ fn store_in(server: &S3Server) -> Store {
     let dir = TempDir::with_prefix_in("east", server.bucket_directory()).unwrap();
     init_backups(dir.path());
     Store(dir)
-}
-
-async fn await_renewers(kore: &Kore, nodes: usize) {
-    let knows =
-        async || standby_state(kore).await.leases.iter().any(|it| it.holders.len() == nodes);
-    until("the follower has told the cluster of the standby's machines", knows).await;
 }
 
 /// Every interface refuses to read and to write, and the node is not ready.
@@ -175,7 +168,6 @@ async fn a_standby_keeps_its_site_serving_through_an_outage_of_the_store_and_a_r
     store.next_point().await;
     let first = stand_by_through(&server, &store, &second, 0).await;
     let _other = stand_by_through(&server, &store, &second, 1).await;
-    await_renewers(&kore, 2).await;
     drop(follower);
     server.set_condition(StoreCondition::Hung);
     tokio::time::sleep(OUTAGE).await;
