@@ -82,7 +82,8 @@ async fn assert_serves_nothing(kore: &Kore) {
         let run = kore.run(&format!("{line} --timeout 1s"));
         assert!(run.code != 0 && run.stdout.is_empty(), "{line}: {run:?}");
     }
-    for path in ["/readyz".into(), format!("/v1/tables/{TABLE}/keys/order/0?timeout=1s")] {
+    let events = format!("/v1/streams/{STREAM}/partitions/0/events");
+    for path in ["/readyz".into(), events, format!("/v1/tables/{TABLE}/keys/order/0?timeout=1s")] {
         let status = kore.http(0).get(&path).await.status;
         assert!(status >= 400 && status != 404, "{path}: {status}");
     }
