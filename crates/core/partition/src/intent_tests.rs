@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use kore_model::{
-    Add, Layout, RaftGroupId, Row, Scan, ScanSpan, ScanView, SnapshotId, TableId, Term, Timestamp,
+    Add, CopyDate, Layout, RaftGroupId, Row, Scan, ScanSpan, ScanView, SnapshotId, TableId, Term,
+    Timestamp,
 };
 
 use crate::{
     ApplyPosition, Attempt, BatchPart, ChangeRef, CheckpointLoader, Decide, Decision, EntryBuilder,
-    KeyRef, PageRead, Participant, Partition, PartitionCommand, Priority, ReadTime, SessionId,
-    SnapshotCommand, SubBatch, SubBatchHeader, TimeBounds, Vote, settling_entries,
+    IdLifetime, KeyRef, PageRead, Participant, Partition, PartitionCommand, Priority, ReadTime,
+    RequestIdPart, SessionId, SnapshotCommand, SubBatch, SubBatchHeader, TimeBounds, Vote,
+    settling_entries,
 };
 
 const HOME: RaftGroupId = RaftGroupId(1);
@@ -73,6 +75,25 @@ fn a_live_page_shows_no_sum_that_lacks_an_earlier_add() {
         }
     });
     assert_eq!(pages, [None, Some("0".into())]);
+}
+
+/// Only earlier releases logged such a copy, and their logs must replay as they did.
+#[test]
+fn an_entry_with_the_date_of_a_copy_runs_only_near_that_date() {
+    for (date, runs) in [(0, false), (100_000, true), (200_500, true), (202_000, false)] {
+        let (mut home, date) = (empty(HOME), CopyDate::new(0, Timestamp(date)));
+        let lifetime = IdLifetime::Dated { keep: Duration::from_secs(3600), date };
+        let id = RequestIdPart { digest: [0xff; 16], fingerprint: [0; 8], lifetime };
+        let decide = Decide {
+            attempt: attempt(0),
+            priority: Priority { arrived: Timestamp(0), first: attempt(0) },
+            sub_batch: SubBatch::id_only(Some(id)),
+            votes: Ok(Default::default()),
+            participants: Default::default(),
+        };
+        apply(&mut home, 200_000, &PartitionCommand::Decide(decide));
+        assert_eq!(home.duplicate(&id).is_some(), runs, "{date:?}");
+    }
 }
 
 #[test]
