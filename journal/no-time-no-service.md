@@ -42,3 +42,13 @@ A command that needed no check asks for one if the last is over 50 ms old, or an
 
 Without NTP, every stop of all machines and every restore needs `accept-clocks`, and a majority of the nodes. With one node of three down, a pause of another machine stops service until NTP steps its clock, or an operator comes.
 The stories of a woken leader beside a dead follower now have two more nodes, which decide the vote. `clocks_tied.rs` has the ties.
+After a reboot and `--after-pause`, a key is deleted later by the time for which its log had been idle too, since no replica has measured that. It is not shown meanwhile.
+
+The code is no smaller. The rule for ties is new, and what applies a doubt to a log stays, because old logs must replay.
+
+## What was measured
+
+- 1,100 random seeds of the simulator with `--mixed`, and 3,000 runs of each kind of the model of time, passed.
+- One run of the promise check with `no-ntp`, four power cuts of all machines and no allowance for early dates, passed.
+- The model now finds the planted bug "confirms at once" first at seed 491. Its search was 400 seeds, and is 4,000.
+- The cost of the extra ReadIndex round on an idle log was not measured.

@@ -333,6 +333,8 @@ fn nodes_in_doubt_do_not_push_each_others_time_ahead() -> Judgement {
         world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
         [0, 1].into_iter().for_each(|host| world.cluster.start(HostId(host)));
         world.run_for(10 * MINUTE)?;
+        let clocks = world.cluster[HostId(0)].process().expect("it runs").clocks;
+        assert!(clocks.state.is_in_doubt() && clocks.own_ahead_ms >= 0, "{clocks:?}");
     }
     Ok(())
 }
