@@ -13,7 +13,7 @@ while a round of ReadIndex that had begun too early ended.
 
 ## How it was measured
 
-`cargo run -p kore-node --example shards` drives three nodes' workers in one thread and simulated time. A message or a flush takes one
+An example, since replaced by [the meter](the-meter.md), drives three nodes' workers in one thread and simulated time. A message or a flush takes one
 *hop*, and answers to clients take none. Hops are exact. Its times varied by a quarter on our shared machine, so we counted
 instructions with Cachegrind: a run of `48 1 25`, divided by its 50,000 updates, applying included. Builds had no link-time optimisation.
 

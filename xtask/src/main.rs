@@ -7,6 +7,7 @@ mod backups;
 mod compaction;
 mod compare;
 mod conformance;
+mod cost;
 mod deny;
 mod drivers;
 mod faults;
@@ -46,6 +47,7 @@ enum Chore {
     Compare(compare::Args),
     Conformance(conformance::Args),
     Console(monitoring::Console),
+    Cost(cost::Args),
     Deny(deny::Args),
     Faults(faults::Args),
     Fleet(fleet::Args),
@@ -94,6 +96,7 @@ fn run() -> Result<()> {
         Chore::Compare(args) => args.run(&sh),
         Chore::Conformance(args) => args.run(&sh),
         Chore::Console(args) => args.run(&sh),
+        Chore::Cost(args) => args.run(&sh),
         Chore::Deny(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fleet(args) => args.run(&sh),
