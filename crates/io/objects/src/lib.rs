@@ -73,6 +73,10 @@ pub enum OpenError {
         "with virtual_hosted_style_request, the bucket's name is put before the endpoint's host, so that must be a DNS name which does not begin with it already"
     )]
     BadVirtualHost,
+    #[error("cannot read the AWS file {}: {why}", path.display())]
+    AwsFile { path: PathBuf, why: String },
+    #[error("neither AWS's config file nor its credentials file has the profile {0}")]
+    MissingProfile(String),
     #[error("the AWS profile names the services {0}, but its config file has no [services {0}]")]
     MissingServices(String),
     #[error(
@@ -272,13 +276,14 @@ fn with_profile(
     if let Some(region) = profile.region().filter(|_| !has_region) {
         builder = builder.with_region(region);
     }
-    match profile.chosen.clone() {
-        _ if has_keys || has_identity => Ok(builder),
-        _ if profile.keys().is_some() => Ok(builder.with_credentials(Arc::new(profile))),
-        // The machine's role may be of another account than the operator meant.
-        Some(name) => Err(OpenError::ProfileWithoutKeys(name)),
-        None => Ok(builder),
+    if has_keys || has_identity {
+        return Ok(builder);
+    } else if profile.keys().is_some() {
+        return Ok(builder.with_credentials(Arc::new(profile)));
     }
+    // The machine's role may be of another account than the operator meant.
+    profile.read_all()?;
+    profile.chosen.map_or(Ok(builder), |name| Err(OpenError::ProfileWithoutKeys(name)))
 }
 
 fn unicode((name, value): (std::ffi::OsString, std::ffi::OsString)) -> Option<(String, String)> {
@@ -446,6 +451,61 @@ services = absent
         }
         let broken = of("s3://b", ("AWS_PROFILE", "broken"));
         assert!(matches!(broken, Err(OpenError::MissingServices(_))));
+    }
+
+    /// The endpoint that a config file with this text gives the profile. Nothing is sent.
+    fn endpoint_in(text: &[u8], profile: &str) -> Result<Option<String>, OpenError> {
+        let config = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&config, text).unwrap();
+        let file = ("AWS_CONFIG_FILE", config.path().to_str().unwrap());
+        endpoint_of("s3://b", &[file, ("AWS_ACCESS_KEY_ID", "dummy"), ("AWS_PROFILE", profile)])
+    }
+
+    #[test]
+    fn every_spelling_of_a_profile_names_its_endpoint() {
+        let named = |&(text, profile): &(&str, &str)| {
+            let found = endpoint_in(format!("{text} = http://s3.test").as_bytes(), profile);
+            found.is_ok_and(|it| it.as_deref() == Some("http://s3.test"))
+        };
+        let spellings = [
+            ("[profile default]\nendpoint_url", "default"),
+            ("[profile  own]\nendpoint_url", "own"),
+            ("[profile \"our own\"]\nendpoint_url", "our own"),
+            ("[default]\nENDPOINT_URL", "default"),
+            ("\u{feff}[profile own]\r\nendpoint_url", "own"),
+        ];
+        assert_eq!(Vec::from_iter(spellings.into_iter().filter(|it| !named(it))), []);
+    }
+
+    #[test]
+    fn a_profile_that_cannot_be_read_is_not_taken_for_amazon() {
+        for (text, profile, why) in [
+            (&b"[default]\nendpoint_url = http://s3.test\n[profile other"[..], "default", "line 3"),
+            (b"# \xe9\n[default]\nendpoint_url = http://s3.test", "default", "UTF-8"),
+            (b"[profile own]\nendpoint_url = http://s3.test", "onw", "has the profile onw"),
+        ] {
+            let error = endpoint_in(text, profile).unwrap_err().to_string();
+            assert!(error.contains(why), "{error}");
+        }
+        let home = tempfile::tempdir().unwrap();
+        let [home_name, absent] =
+            [home.path(), &home.path().join("absent")].map(|it| it.to_str().unwrap().to_owned());
+        let (named, at_home) = (("AWS_CONFIG_FILE", &*absent), ("HOME", &*home_name));
+        let is_refused = |url, variables: &[_]| {
+            endpoint_of(url, variables).is_err_and(|it| it.to_string().contains("cannot read"))
+        };
+        assert!(is_refused("s3://b", &[named]));
+        assert_eq!(endpoint_of("s3://b", &[at_home]).unwrap(), None);
+
+        // The machine's role must not stand in for keys either. A file that is not needed may be wrong.
+        std::fs::create_dir(home.path().join(".aws")).unwrap();
+        std::fs::write(home.path().join(".aws/credentials"), "[default").unwrap();
+        let url = "s3://b?endpoint=http://s3.test";
+        assert!(is_refused(url, &[at_home]));
+        let keys = ("AWS_ACCESS_KEY_ID", "dummy");
+        endpoint_of(url, &[at_home, keys]).unwrap();
+        let ignoring = ("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "true");
+        assert_eq!(endpoint_of("s3://b", &[at_home, keys, ignoring]).unwrap(), None);
     }
 
     #[tokio::test]

@@ -1,7 +1,7 @@
 //! Keys, a region and an endpoint from `~/.aws/credentials` and `~/.aws/config`, which `object_store` does not read.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use configparser::ini::Ini;
@@ -16,29 +16,41 @@ use crate::OpenError;
 pub struct AwsProfile {
     /// The name in `AWS_PROFILE`.
     pub chosen: Option<String>,
-    /// Each file, with the profile's section in it.
-    sections: Vec<(PathBuf, String)>,
+    files: Vec<ProfileFile>,
     /// What `AWS_IGNORE_CONFIGURED_ENDPOINT_URLS` says.
     ignores_endpoints: Option<String>,
     /// The keys that it last had. A file that is being rewritten has none.
     last_keys: Mutex<Option<Arc<AwsCredential>>>,
 }
 
+#[derive(Debug)]
+struct ProfileFile {
+    path: PathBuf,
+    /// A variable has named it, so it must exist.
+    is_named: bool,
+    /// The profile's section in it.
+    section: String,
+}
+
+/// A file's settings, by section and then by key.
+type Sections = BTreeMap<String, BTreeMap<String, String>>;
+
 impl AwsProfile {
     pub fn new(variables: &BTreeMap<String, String>) -> Self {
         let chosen = variables.get("AWS_PROFILE").cloned();
         let name = chosen.as_deref().unwrap_or("default");
         let in_config = if name == "default" { name.into() } else { format!("profile {name}") };
-        let file = |variable: &str, usual: &str| {
+        let file = |variable: &str, usual: &str, section: String| {
             let in_home = || Some(PathBuf::from(variables.get("HOME")?).join(".aws").join(usual));
-            variables.get(variable).map(PathBuf::from).or_else(in_home)
+            let named = variables.get(variable).map(PathBuf::from);
+            Some(ProfileFile { is_named: named.is_some(), path: named.or_else(in_home)?, section })
         };
-        let sections = [
-            file("AWS_SHARED_CREDENTIALS_FILE", "credentials").zip(Some(name.to_owned())),
-            file("AWS_CONFIG_FILE", "config").zip(Some(in_config)),
+        let files = [
+            file("AWS_SHARED_CREDENTIALS_FILE", "credentials", name.into()),
+            file("AWS_CONFIG_FILE", "config", in_config),
         ];
         Self {
-            sections: sections.into_iter().flatten().collect(),
+            files: files.into_iter().flatten().collect(),
             chosen,
             ignores_endpoints: variables.get("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS").cloned(),
             last_keys: Mutex::default(),
@@ -49,21 +61,27 @@ impl AwsProfile {
         self.find(|section| section("region"))
     }
 
-    /// S3's own `endpoint_url` among the profile's `services`, or else the profile's general one.
+    /// S3's own `endpoint_url` among the profile's `services`, or else the profile's general one. It fails
+    /// if it cannot tell, because no endpoint means Amazon.
     pub fn endpoint(&self) -> Result<Option<String>, OpenError> {
-        let files = self.sections.iter().filter_map(|(file, name)| Some((load(file, true)?, name)));
-        let files = Vec::from_iter(files);
-        let setting = |key| files.iter().find_map(|(ini, name)| first_word(&ini.get(name, key)?));
-        let ignores = self.ignores_endpoints.clone();
-        let ignores = ignores.or_else(|| setting("ignore_configured_endpoint_urls"));
-        if ignores.is_some_and(|it| it.eq_ignore_ascii_case("true")) {
+        let is_true = |it: &String| it.eq_ignore_ascii_case("true");
+        if self.ignores_endpoints.as_ref().is_some_and(is_true) {
+            return Ok(None);
+        }
+        let files = self.read_all()?;
+        let own = self.files.iter().zip(&files).filter_map(|(file, all)| all.get(&file.section));
+        if let Some(name) = self.chosen.clone().filter(|_| own.clone().next().is_none()) {
+            return Err(OpenError::MissingProfile(name));
+        }
+        let setting = |key: &str| own.clone().find_map(|it| first_word(it.get(key)?));
+        let ignores = setting("ignore_configured_endpoint_urls");
+        if self.ignores_endpoints.is_none() && ignores.as_ref().is_some_and(is_true) {
             return Ok(None);
         }
         let mut of_s3 = None;
         if let Some(services) = setting("services") {
-            let section = format!("services {services}");
-            let file = files.iter().find(|(ini, _)| ini.sections().contains(&section));
-            of_s3 = file.ok_or(OpenError::MissingServices(services))?.0.get(&section, "s3");
+            let section = files.iter().find_map(|it| it.get(&format!("services {services}")));
+            of_s3 = section.ok_or(OpenError::MissingServices(services))?.get("s3");
         }
         let lines = of_s3.iter().flat_map(|it| it.lines()).filter_map(|it| it.split_once('='));
         let mut urls = lines.filter(|(key, _)| key.trim() == "endpoint_url");
@@ -80,22 +98,41 @@ impl AwsProfile {
         })
     }
 
+    /// Fails if any of the files cannot be read.
+    pub fn read_all(&self) -> Result<Vec<Sections>, OpenError> {
+        let unreadable = |it: &ProfileFile, why| OpenError::AwsFile { path: it.path.clone(), why };
+        self.files.iter().map(|it| it.read(true).map_err(|why| unreadable(it, why))).collect()
+    }
+
     fn find<T>(&self, read: impl Fn(&dyn Fn(&str) -> Option<String>) -> Option<T>) -> Option<T> {
-        let mut sections = self.sections.iter();
-        sections.find_map(|(file, name)| {
-            let ini = load(file, false)?;
-            read(&|key| first_word(&ini.get(name, key)?))
+        self.files.iter().find_map(|file| {
+            let section = file.read(false).ok()?.remove(&file.section)?;
+            read(&|key| first_word(section.get(key)?))
         })
     }
 }
 
-/// With `nests`, indented lines belong to the key above them, as each service's settings do.
-fn load(file: &Path, nests: bool) -> Option<Ini> {
-    let mut ini = Ini::new_cs();
-    // A secret may have `#` or `;`, so only a space begins a comment after it.
-    ini.set_inline_comment_symbols(Some(&[]));
-    ini.set_multiline(nests);
-    ini.load(file).ok().map(|_| ini)
+impl ProfileFile {
+    /// With `nests`, indented lines belong to the key above them, as each service's settings do.
+    fn read(&self, nests: bool) -> Result<Sections, String> {
+        // A service may have no home, or one that it must not enter.
+        if !self.is_named && !self.path.exists() {
+            return Ok(Sections::new());
+        }
+        let text = std::fs::read_to_string(&self.path).map_err(|it| it.to_string())?;
+        let (mut ini, mut sections) = (Ini::new_cs(), Sections::new());
+        // A secret may have `#` or `;`, so only a space begins a comment after it.
+        ini.set_inline_comment_symbols(Some(&[]));
+        ini.set_multiline(nests);
+        for (name, settings) in ini.read(text.trim_start_matches('\u{feff}').into())? {
+            // AWS's tools take other spellings of a section or a key too.
+            let name = Vec::from_iter(name.replace(['"', '\''], "").split_whitespace()).join(" ");
+            let name = if name == "profile default" { "default".into() } else { name };
+            let settings = settings.into_iter().filter_map(|it| Some((it.0.to_lowercase(), it.1?)));
+            sections.entry(name).or_default().extend(settings);
+        }
+        Ok(sections)
+    }
 }
 
 fn first_word(value: &str) -> Option<String> {
