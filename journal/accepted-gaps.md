@@ -27,7 +27,9 @@ One lost event kept the status unhealthy and failed every full backup, until a t
 If it lasted, events that had returned could be lost a second time with no alert, and a move could drop their only copy. So the leader reads what it holds of an accepted range, and logs `Regain` for what it could read.
 It reads, and does not go by its list of segments, because a restart forgets damage until the next read. The same rule undoes the acceptance of a range that was no gap.
 
-Two things are left. Between the return and the leader's entry, a move does not wait for those events. And an object that is put back in the tier is served and backed up, but does not end the acceptance, since the leader reads only its own disk.
+An object that is put back in the tier counts once the leader has read it back. At first only the leader's disk counted, which was [bug 6001](bugs/bug-6001-returned-object-stays-excused.md).
+
+One thing is left. Between the return and the leader's entry, a move does not wait for those events.
 
 ## Compacted streams
 
@@ -35,3 +37,9 @@ Compaction stopped at the first hole. With a healthy status, such a stream would
 
 The first idea was to let one pass step over the gap. It is unsound, by this argument: the gap may hold a tombstone for an earlier key. The earlier segment would claim to be clean past the gap, the tombstone could return and be purged, and the deleted key would be back.
 So each run of events between gaps is compacted by itself, and no tombstone after a gap is purged. That removes only events that a later one replaces, which is safe in any mixture of replicas.
+
+## What a second reader tried
+
+Two gaps were made in the files of three nodes of cluster version 7, and accepted after the upgrade. Then a node joined, another was drained, and a backup was restored to one node.
+Every read returned the right event, or failed exactly at the gaps. An incremental backup kept the lost events that its base had. Retention passed the gaps.
+With compaction switched on, events after the last gap were compacted, and each key kept its last one.

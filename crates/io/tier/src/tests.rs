@@ -110,7 +110,13 @@ impl Replica {
                 assert_eq!(from, Offset(0));
                 self.events.update_tier(PARTITION, &TierUpdate::Measured(STREAM, sizes.into()))
             }
-            TierChange::Regain { .. } => unreachable!("no gap is accepted"),
+            TierChange::Regain { from, end } => {
+                let mut gaps = self.events.accepted_gaps(STREAM, PARTITION);
+                assert_eq!(gaps[0].start, from);
+                gaps[0].start = end;
+                gaps.retain(|it| !it.is_empty());
+                self.events.update_tier(PARTITION, &TierUpdate::Accepted(STREAM, gaps))
+            }
             TierChange::Evict(to) => {
                 self.events.update_tier(PARTITION, &TierUpdate::Evicted(STREAM, to))
             }
@@ -379,6 +385,39 @@ fn a_new_replica_relies_on_an_object_that_peers_still_have_only_once_it_has_read
     new.store = old.store;
     new.work(LATER);
     assert_eq!(new.missing(), 0);
+}
+
+#[test]
+fn an_object_that_returns_intact_ends_its_accepted_gap_and_a_second_loss_is_reported() {
+    let (mut old, mut replica) = (Replica::with(0..30, 4000), Replica::with(0..0, 4000));
+    old.work(LATER);
+    replica.events.update_tier(PARTITION, &TierUpdate::Replaced(STREAM, old.listed()));
+    replica.events.extend_to(STREAM, PARTITION, Offset(30));
+    replica.events.update_tier(PARTITION, &TierUpdate::Evicted(STREAM, Offset(30)));
+    replica.checkpoint();
+    replica.store = old.store;
+    let lose = |replica: &mut Replica| {
+        replica.events.doubt_object(STREAM, PARTITION, Offset(0), false);
+        let lost = replica.store.pop_first().unwrap();
+        replica.work(LATER);
+        assert_eq!(replica.missing(), 10);
+        lost
+    };
+    let accepted = |replica: &mut Replica| {
+        replica.work(LATER);
+        replica.expire(Retention::FOR_EVER, true);
+        replica.events.accepted_gaps(STREAM, PARTITION)
+    };
+    let ((name, intact), gap) = (lose(&mut replica), Vec::from_iter([Offset(0)..Offset(10)]));
+    let accept = TierUpdate::Accepted(STREAM, gap.clone());
+    replica.events.update_tier(PARTITION, &accept);
+    assert_eq!((accepted(&mut replica), replica.missing()), (gap.clone(), 0));
+
+    damage(replica.store.entry(name).or_insert(intact.clone()));
+    assert_eq!(accepted(&mut replica), gap, "an object of the right size is not enough");
+    replica.store.insert(name, intact);
+    assert_eq!(accepted(&mut replica), []);
+    lose(&mut replica);
 }
 
 fn damage(new: &mut NewObject) {

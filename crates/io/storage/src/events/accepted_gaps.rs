@@ -2,7 +2,7 @@
 //!
 //! - Nothing is stored in a gap's place. It stays a hole, so a read of it fails and the backfill goes on asking.
 //! - It no longer counts as [missing](EventStore::missing_events), and a backup may pass it.
-//! - Once the leader can read its events again, it ends the acceptance. So a second loss is reported too.
+//! - Once the leader can read its events again, on its disk or in the tier, it ends the acceptance. So a second loss is reported too.
 
 use std::ops::Range;
 
@@ -61,9 +61,19 @@ impl PartitionLog {
     }
 
     /// The leader's next [`TierChange::Regain`], if one is due. It reads the events, because only a read finds damage.
+    /// For the same reason, an object in an accepted gap is verified only once it has been read back.
     pub fn regained(&self) -> Result<Option<TierChange>> {
         for gap in self.accepted_gaps() {
             let retained = gap.start.max(self.start_offset())..gap.end.min(self.end());
+            if retained.is_empty() {
+                continue;
+            }
+            let unverified = self.with_objects(|list| list.unverified(retained.clone()));
+            if let Some(tiered) = subtract(retained.clone(), unverified.into_iter()).first()
+                && self.has_store()
+            {
+                return Ok(Some(TierChange::Regain { from: tiered.start, end: tiered.end }));
+            }
             for held in subtract(retained, self.lacking().into_iter()) {
                 if let Ok(found) = self.read(held.start, REGAINED_BYTES_MAX)?
                     && found.next > held.start

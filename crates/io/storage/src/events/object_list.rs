@@ -10,6 +10,9 @@ use std::ops::Range;
 use kore_model::{EventSizes, Offset, TierObject, Timestamp};
 use rangemap::RangeSet;
 
+use super::hold::overlaps_any;
+use super::segment_list::subtract;
+
 /// The objects of one stream partition. They never overlap, but there may be offsets between them.
 #[derive(Debug, Default)]
 pub struct ObjectList {
@@ -162,6 +165,16 @@ impl ObjectList {
         old.iter().filter(|it| it.end <= start).chain(objects).for_each(|object| self.add(*object));
     }
 
+    /// The objects of a new gap are read back, if the node has found them.
+    pub(super) fn set_accepted(&mut self, gaps: &[Range<Offset>]) {
+        let old = std::mem::replace(&mut self.accepted_gaps, gaps.into());
+        let new = gaps.iter().flat_map(|it| subtract(it.clone(), old.iter().cloned()));
+        let is_found = |it: &Range<Offset>| !self.absent.overlaps(it) && !self.unseen.overlaps(it);
+        let objects = new.flat_map(|it| self.overlapping(it)).map(TierObject::offsets);
+        let found = Vec::from_iter(objects.filter(is_found));
+        self.unread.extend(found);
+    }
+
     pub(super) fn set_saved(&mut self, offsets: &[Range<Offset>]) {
         self.saved = offsets.iter().cloned().collect();
     }
@@ -181,7 +194,9 @@ impl ObjectList {
         self.absent.remove(object.offsets());
         // A peer's disk may still have the events, and may give them up once this replica is whole.
         let replaces_a_copy = is_lacking && self.evicted_to.is_some_and(|to| to < object.end);
-        if (is_new && replaces_a_copy) || self.damaged.contains(&object.first) {
+        // An accepted gap ends once its object is relied on.
+        let is_accepted = overlaps_any(&self.accepted_gaps, object.offsets());
+        if (is_new && (replaces_a_copy || is_accepted)) || self.damaged.contains(&object.first) {
             self.unread.insert(object.offsets());
         }
     }

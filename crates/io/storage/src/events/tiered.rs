@@ -99,7 +99,7 @@ impl EventStore {
                 self.change_list(id(stream), |it| it.evicted_to = Some(*to))
             }
             TierUpdate::Accepted(stream, gaps) => {
-                self.change_list(id(stream), |it| it.accepted_gaps = gaps.clone())
+                self.change_list(id(stream), |it| it.set_accepted(gaps))
             }
             TierUpdate::Leading(term) => {
                 _ = self.directory.tier.terms.lock().insert(partition, *term)
@@ -371,7 +371,7 @@ impl PartitionLog {
             .collect()
     }
 
-    fn has_store(&self) -> bool {
+    pub fn has_store(&self) -> bool {
         self.directory.tier.has_store.load(SeqCst)
     }
 
