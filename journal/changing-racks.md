@@ -12,7 +12,9 @@ The planner already moves groups out of copysets that the ring no longer has, so
 
 - A node that changes its rack takes the place on the ring that a newcomer would. Only the copysets around its old and new places change.
 - Nodes with no rack count as one rack. If 3 of 100 nodes had racks, every copyset would have two of those three. So balancing waits for the last node, and the status says so.
-  Repairs and drains do not wait. When the last node gets its rack, the whole ring is ordered afresh, as at the founding.
+  Repairs and drains do not wait.
+- After any change of rack, the ring is ordered afresh if that takes a quarter of the copysets off the busiest node.
+  At first that was done when the last node got its rack, which was [bug 6003](bugs/bug-6003-ring-ordered-at-the-wrong-time.md).
 - A node that is started with no `--rack` keeps its own. The flag was ignored at restarts before, so service files may lack it.
 
 ## Options
@@ -25,4 +27,6 @@ The planner already moves groups out of copysets that the ring no longer has, so
 
 ## What is left
 
-A cluster whose nodes all have one and the same rack gets no such wait when it is split into three, and moves replicas more than once. That is argued, not measured.
+A cluster whose nodes all have one and the same rack gets no such wait when it is split into three, and moves replicas more than once.
+In the planner's test rig, with 39 nodes, 512 groups and a restart every 20 s, that took 9,955 to 11,998 copies for 1,536 replicas, and one node held all 512 groups for a while. It ended even.
+The planner cannot tell such a moment from racks that are meant to be unequal, where it must keep replicas apart.

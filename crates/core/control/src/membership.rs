@@ -166,19 +166,16 @@ impl ClusterMap {
     /// Moves a member to another rack, and to the place on the ring that suits it. The planner then moves
     /// the replicas. See `journal/changing-racks.md`.
     pub(crate) fn set_rack(&mut self, node: NodeId, rack: String) -> Result<(), Invalid> {
-        let old = self.member(node)?.clone();
+        let old = self.member(node)?;
         if old.rack == rack {
             return Ok(());
         }
         let member = ClusterMember { rack, ..old.clone() };
         member.check_rack()?;
         self.members.insert(node, member);
-        if !old.rack.is_empty() {
-            self.ring.retain(|other| *other != node);
-            self.ring.insert(self.ring_position_for(node), node);
-        } else if self.nodes_awaiting_a_rack().is_empty() {
-            self.ring = self.interleave(&self.ring);
-        }
+        self.ring.retain(|other| *other != node);
+        self.ring.insert(self.ring_position_for(node), node);
+        self.even_out_ring();
         Ok(())
     }
 

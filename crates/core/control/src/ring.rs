@@ -75,6 +75,23 @@ impl ClusterMap {
         (0..=self.ring.len()).max_by_key(clearance).unwrap_or(0)
     }
 
+    /// Orders the ring afresh if that takes at least a quarter of its copysets off the busiest node.
+    /// It moves many replicas.
+    pub(crate) fn even_out_ring(&mut self) {
+        let busiest = |ring: &[NodeId]| {
+            let mut nodes = ring.to_vec();
+            nodes.retain(|node| self.members[node].state == NodeState::Active);
+            let copysets = self.copysets(&nodes, nodes.len().min(self.settings.replicas as usize));
+            let mut counts = BTreeMap::<NodeId, usize>::new();
+            copysets.into_iter().flatten().for_each(|node| *counts.entry(node).or_default() += 1);
+            counts.into_values().max().unwrap_or(0)
+        };
+        let afresh = self.interleave(&self.ring);
+        if 4 * busiest(&afresh) <= 3 * busiest(&self.ring) {
+            self.ring = afresh;
+        }
+    }
+
     /// The two nodes that are `distance` places from this one, which is at most the ring's length.
     pub(crate) fn ring_neighbours(
         &self,

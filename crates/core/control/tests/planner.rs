@@ -200,6 +200,31 @@ fn a_node_that_changes_its_rack_shares_no_group_with_its_new_rack() {
 }
 
 #[test]
+fn racks_are_even_though_the_last_node_without_one_is_drained() {
+    let mut fleet = Fleet::new(13, 1);
+    fleet.map.members.values_mut().for_each(|member| member.rack.clear());
+    (1..=12).for_each(|node| fleet.set_rack(node, (node - 1) / 4));
+    fleet.set(13, NodeState::Draining).unwrap();
+    fleet.run(400);
+    fleet.assert_settled(3);
+}
+
+#[test]
+fn a_newcomer_that_is_given_its_rack_late_moves_no_more_than_any_other() {
+    let copied = |rack_at_join| {
+        let mut fleet = Fleet::new(30, 3);
+        (0..9).for_each(|nth| fleet.join(&(nth / 3).to_string()));
+        fleet.run(200);
+        fleet.copied = 0;
+        fleet.join(rack_at_join);
+        fleet.set_rack(40, 0);
+        fleet.run(200);
+        fleet.copied
+    };
+    assert_eq!(copied(""), copied("0"));
+}
+
+#[test]
 fn one_node_grows_to_three_replicas_and_five_voters() {
     let mut fleet = Fleet::new(1, 1);
     (0..5).for_each(|_| fleet.join("0"));
