@@ -31,3 +31,8 @@ The condition covers a member that has just left, or a Kafka transaction, which 
 
 Members with different starts no longer each apply their own: the first one's holds. A group's first join takes one more read. Neither was timed.
 The libraries lose their second way to commit offsets, and with it the race of [bug 443](bugs/bug-443-abandoned-start-in-java.md).
+
+## What a second reader tried
+
+- An offset that commits between the read and the batch stays, and the join is retried. A secured cluster resolves a time and the end for a member with the least rights. Both now have tests.
+- On one node, a start at the end or at a time held in each of 32,768 partitions. With a group name of 240 bytes it did not, which was [bug 6004](bugs/bug-6004-start-too-large-for-a-batch.md).

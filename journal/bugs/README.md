@@ -705,3 +705,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5003-slow-deletes-free-too-little](bug-5003-slow-deletes-free-too-little.md) | Slow deletes freed only enough memory to end a shortage. | Rows are moved for a minute more. | Fixed. |
 | [bug-5352-whole-replica-rebuilt-during-a-backup](bug-5352-whole-replica-rebuilt-during-a-backup.md) | A backup is short if the only whole replica is rebuilt while it is copied. | A backup skips nothing past the earliest start at the cut. | Fixed. |
 | [bug-5503-upgraded-stream-fills-the-disk](bug-5503-upgraded-stream-fills-the-disk.md) | After an upgrade, a Kafka stream can fill the disks. | The status names the stream, and the upgrade steps say to trim or leave room. | A stated cost. |
+| [bug-6000-unreadable-profile-means-amazon](bug-6000-unreadable-profile-means-amazon.md) | An AWS profile that Kore could not read meant Amazon. | Such a file or profile is an error, and AWS's other spellings are read. | Fixed. |
+| [bug-6001-returned-object-stays-excused](bug-6001-returned-object-stays-excused.md) | A returned object of the tier stayed an accepted gap. | The leader ends the acceptance once it has read the object back. | Fixed. |
+| [bug-6002-consume-deaf-behind-a-slow-pipe](bug-6002-consume-deaf-behind-a-slow-pipe.md) | `group consume` ignored SIGTERM behind a slow pipe. | It yields after each event, and exits 15 s after a signal at the latest. | Fixed. |
+| [bug-6003-ring-ordered-at-the-wrong-time](bug-6003-ring-ordered-at-the-wrong-time.md) | A change of racks left the ring uneven, or reordered it for nothing. | The ring is ordered afresh when that relieves its busiest node. | Fixed. |
+| [bug-6004-start-too-large-for-a-batch](bug-6004-start-too-large-for-a-batch.md) | A group's start could be too large for a batch. | Such a join is refused, and the error names the limit. | Fixed. |

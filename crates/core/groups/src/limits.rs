@@ -19,6 +19,7 @@ pub const ROW_BYTES: usize = 24;
 pub const BUSY: GroupError =
     GroupError::NotAttempted(NotAttempted::Busy { retry_after: crate::TICK });
 
+const START_NAME_BYTES: usize = 6 << 20;
 const MEMBERS: usize = 2048;
 const MEMBER_BYTES: usize = 64;
 const SESSION_MIN: Duration = Duration::from_millis(500);
@@ -46,6 +47,12 @@ pub fn check_session(timeout: Duration) -> Result<(), GroupError> {
 pub fn check_new_member(member: &str, others: usize) -> Result<(), Invalid> {
     at_most("a member's ID's size in bytes", member.len(), MEMBER_BYTES)?;
     at_most("a group's number of members", others + 1, MEMBERS).map(drop)
+}
+
+/// The batch that commits a group's start has its name three times for each partition, and must fit in the log.
+pub fn check_starts(group: &str, partitions: usize) -> Result<(), Invalid> {
+    let what = "the size of the group's name, times the partitions that get a start";
+    at_most(what, group.len() * partitions, START_NAME_BYTES).map(drop)
 }
 
 pub fn check_instance(instance: &str) -> Result<(), Invalid> {

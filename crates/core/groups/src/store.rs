@@ -234,6 +234,12 @@ impl GroupStore {
             _ if may_add_rows && self.unsaved_key_bytes() > limits::OPAQUE_BYTES => {
                 Err(limits::BUSY)
             }
+            GroupRequest::Heartbeat(ref beat)
+                if let Err(invalid) =
+                    limits::check_starts(&self.group.name, beat.start_offsets.len()) =>
+            {
+                Err(invalid.into())
+            }
             request => {
                 if matches!(request, GroupRequest::Heartbeat(_)) && self.group.members.is_empty() {
                     let generation = &mut self.group.metadata.generation;

@@ -13,9 +13,9 @@ use kore_model::group::{
     IncrementalHeartbeat, MemberEpoch, SessionTiming, Start, StreamPartitionRef,
 };
 use kore_model::{
-    Batch, CommittedOffset, Generation, GroupTable, Key, Mutation, Name, NodeId, NotAttempted,
-    Offset, RaftGroupId, Receipt, Resource, Response, Retention, Row, StreamPartition, Term,
-    Version, WriteResult,
+    AbortReason, Batch, CommittedOffset, Condition, Expect, FoundState, Generation, GroupTable,
+    Key, Mutation, Name, NodeId, NotAttempted, Offset, RaftGroupId, Receipt, Resource, Response,
+    Retention, Row, StreamPartition, Term, Version, WriteResult,
 };
 
 use crate::{CoordinatorView, Effect, GroupBatchTag, GroupCaller, GroupCoordinator, Input};
@@ -89,21 +89,31 @@ impl Rig {
     fn finish_batches(&mut self) {
         let rows = self.running.iter().map(|(_, batch)| batch.parts()).sum();
         self.most_rows_in_flight = self.most_rows_in_flight.max(rows);
-        while let Some((tag, batch)) = self.running.pop() {
-            let row =
-                |value: &Bytes| Row { value: value.clone(), version: Version(1), expires: None };
-            let rows = self.rows.entry(tag.partition).or_default();
-            let reads = batch.reads.iter().map(|key| rows.get(key).map(row)).collect();
-            let writes = vec![WriteResult::Version(Version(1)); batch.writes.len()];
-            for write in batch.writes {
-                match write.mutation {
-                    Mutation::Put { value, .. } => rows.insert(write.key, value),
-                    _ => rows.remove(&write.key),
-                };
-            }
-            let receipt = Receipt { reads, writes, events: Vec::new() };
-            self.step(Input::BatchDone(tag, Response::Final(Ok(receipt))));
+        while !self.running.is_empty() {
+            self.finish_batch();
         }
+    }
+
+    fn finish_batch(&mut self) {
+        let (tag, batch) = self.running.pop().unwrap();
+        let row = |value: &Bytes| Row { value: value.clone(), version: Version(1), expires: None };
+        let rows = self.rows.entry(tag.partition).or_default();
+        let fails = |it: &Condition| matches!(it, Condition::Key { key, expect: Expect::Absent } if rows.contains_key(key));
+        if let Some(at) = batch.conditions.iter().position(fails) {
+            let found = FoundState::Present { version: Version(1), value: None };
+            let failed = AbortReason::ConditionFailed { condition: at as u32, found };
+            return self.step(Input::BatchDone(tag, Response::Final(Err(failed))));
+        }
+        let reads = batch.reads.iter().map(|key| rows.get(key).map(row)).collect();
+        let writes = vec![WriteResult::Version(Version(1)); batch.writes.len()];
+        for write in batch.writes {
+            match write.mutation {
+                Mutation::Put { value, .. } => rows.insert(write.key, value),
+                _ => rows.remove(&write.key),
+            };
+        }
+        let receipt = Receipt { reads, writes, events: Vec::new() };
+        self.step(Input::BatchDone(tag, Response::Final(Ok(receipt))));
     }
 
     fn tick(&mut self, times: usize) {
@@ -280,6 +290,64 @@ fn a_group_that_has_had_members_takes_unnamed_offsets_only_by_its_setting() {
     assert_eq!(takes(&mut rig), [true, true]);
 }
 
+/// A native member's join, whose start stands for this offset in the first partition.
+fn join(at: u64) -> GroupRequest {
+    GroupRequest::Heartbeat(GroupHeartbeat {
+        retries: Default::default(),
+        member: "m".into(),
+        client: Default::default(),
+        subscription: GroupSubscription { stream: stream(0), stream_id: None, partitions: vec![] },
+        session_timeout: Duration::from_secs(5),
+        release_timeout: Duration::from_secs(5),
+        known_generation: Generation(0),
+        acked_generation: Generation(0),
+        instance: None,
+        replaces: None,
+        is_rejoin: false,
+        idle: Duration::ZERO,
+        start: Start::End,
+        start_offsets: [(StreamPartition(0), Offset(at))].into(),
+    })
+}
+
+#[test]
+fn a_start_does_not_replace_an_offset_that_commits_after_its_row_was_read() {
+    let mut rig = Rig::with_streams(0);
+    rig.create(0, Some(1));
+    rig.fail_over();
+    rig.replies.clear();
+    rig.send(0, join(9));
+    let is_start = |it: &Key| it.table == GroupTable::Offsets.name();
+    let (partition, key) = loop {
+        let (tag, batch) = rig.running.last().unwrap();
+        match batch.writes.iter().find(|it| is_start(&it.key)) {
+            Some(write) => break (tag.partition, write.key.clone()),
+            None => rig.finish_batch(),
+        }
+    };
+    let committed = CommittedOffset::at(Offset(4));
+    rig.rows.entry(partition).or_default().insert(key, committed.encode().into());
+    rig.finish_batches();
+    rig.replies.pop().unwrap().unwrap_err();
+    rig.tick(20);
+    rig.ask(0, join(9)).unwrap();
+    let first = StreamPartitionRef { stream: stream(0), partition: StreamPartition(0) };
+    let found = rig.ask(0, GroupRequest::FetchOffsets(None));
+    assert_eq!(found, Ok(GroupResponse::Offsets(vec![(first, committed)])));
+}
+
+#[test]
+fn a_start_that_no_batch_could_hold_is_refused() {
+    let GroupRequest::Heartbeat(mut beat) = join(0) else { unreachable!() };
+    beat.start_offsets = (0..32_768).map(|it| (StreamPartition(it), Offset(0))).collect();
+    let (mut rig, request) = (Rig::with_streams(1), GroupRequest::Heartbeat(beat));
+    let group = "g".repeat(240).into();
+    rig.step(Input::Request { caller: GroupCaller(0), group, request, user: None });
+    rig.finish_batches();
+    let refusal = rig.replies.pop().unwrap().unwrap_err().to_string();
+    assert!(refusal.contains("the group's name"), "{refusal}");
+}
+
 /// The first request of each round is being saved, so one batch takes all the others.
 #[test]
 fn starts_resets_and_deletions_in_one_batch_keep_their_order() {
@@ -287,28 +355,6 @@ fn starts_resets_and_deletions_in_one_batch_keep_their_order() {
     let offsets = |at| vec![(first.clone(), CommittedOffset::at(Offset(at)))];
     let reset = |at| GroupRequest::CommitOffsets { identity: None, offsets: offsets(at) };
     let leave = || GroupRequest::Leave { member: "m".into(), instance: None };
-    let join = |at| {
-        GroupRequest::Heartbeat(GroupHeartbeat {
-            retries: Default::default(),
-            member: "m".into(),
-            client: Default::default(),
-            subscription: GroupSubscription {
-                stream: stream(0),
-                stream_id: None,
-                partitions: vec![],
-            },
-            session_timeout: Duration::from_secs(5),
-            release_timeout: Duration::from_secs(5),
-            known_generation: Generation(0),
-            acked_generation: Generation(0),
-            instance: None,
-            replaces: None,
-            is_rejoin: false,
-            idle: Duration::ZERO,
-            start: Start::End,
-            start_offsets: [(first.partition, Offset(at))].into(),
-        })
-    };
     let mut rig = Rig::with_streams(0);
     rig.create(0, Some(1));
     rig.ask(0, reset(1)).unwrap();

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use kore_client::{Client, Token};
+use kore_client::{Client, Start, Token};
 use kore_model::{
     Add, Batch, Condition, Event, Expect, Generation, Invalid, Key, Offset, OffsetCommit, Outcome,
-    PRODUCERS, PartitionCommit, Request, RequestId, Response, Retention, start_offsets,
+    PRODUCERS, PartitionCommit, Request, RequestId, Response, Retention, Timestamp, start_offsets,
 };
 use kore_wire::{CallResponse, framed, login, pb, pushes};
 use serde_json::json;
@@ -44,6 +44,21 @@ async fn a_call_that_needs_two_rights_is_refused_with_one() {
     let created = client.create_ordered_table("order", changes).await;
     assert_eq!(refusal(created), denied("other", "admin:stream:changes"));
     assert_eq!(state(&kore).await, before);
+}
+
+/// The coordinator's node looks the start up, and needs other nodes for that.
+#[tokio::test]
+async fn a_member_with_the_least_rights_starts_at_a_time_or_at_the_end() {
+    let kore = Kore::secured(3).await;
+    let token = kore.create_user("app", "write:group:* read:stream:payments").await;
+    let client = kore.log_in(&token).await;
+    kore.append_to_each(2).await;
+    let starts = [("end", Start::End, 2), ("early", Start::Time(Timestamp(1)), 0)];
+    for (group, start, offset) in starts {
+        let _member = client.consumer(group, STREAM).start(start).join().await.unwrap();
+        let committed = kore.client.committed_offsets(group).await.unwrap();
+        assert_eq!(Vec::from_iter(committed.into_values()), [Offset(offset); 5]);
+    }
 }
 
 #[tokio::test]
