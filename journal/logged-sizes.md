@@ -46,6 +46,16 @@ These options were rejected by argument.
 | Count an earlier release's files as zero for a quota too. | A full stream could take its whole quota again, and for good if it never expires. A quota deletes nothing, so too great a size loses nothing. |
 | Count compacted segments for a quota by their logged sizes. | A pass can come before the measurement, and its keys would then never count. |
 
+## What an independent test found
+
+It found [two sizes that were still guessed](bugs/bug-6051-sizes-that-were-still-guessed.md), and [a quota that could block a limit](bugs/bug-6052-quota-blocks-a-once-compacted-stream.md).
+
+- **On three nodes,** a stream with a limit of 1 MB went through the upgrade from cluster version 7, a kill of each node, the replacement of each disk and a standby, under writes. No partition that had lost events kept under the limit,
+  and each was back within 15% of it after 1.2 limits of new events. All 156 backups that ran meanwhile passed.
+- **`kore bench orders --keep-bytes 512KiB`** on 8 partitions, through a rolling restart, held each node's events under 6.3 MiB over 97,801 verified updates.
+- **With `--tier-after 2s`,** the status named the stream again after the kills. By reading, a segment can be evicted between its write and the next measurement. That only keeps more, and only in the tier.
+  An eviction that waited for the size would end it, but would make a full follower wait for its leader's flush. It was not built.
+
 ## Holds
 
 A backup's hold no longer stops compaction. The replaced segments stay as quarantined ones, which is how a crash during a pass already left them.
@@ -57,5 +67,5 @@ Holds are in a file and not in the log: the log would have to carry each renewal
 - A disk holds up to 19% more than a limit in bytes, where it held 12.5%. That is the sixteenth, and a segment that the start offset divides.
 - After an upgrade, every stream with a limit in bytes can take twice that limit, and only a trim frees its old events early ([bug 5503](bugs/bug-5503-upgraded-stream-fills-the-disk.md)).
 - Kafka's `compact,delete` with `retention.bytes` bounds a topic, and in Kore it does not.
-- A leader's first measurement can begin inside a compressed run of its own, and then takes that run's share by events. That is off by less than one run, of about 64 KiB.
+- A leader's first measurement can begin inside a compressed run of its own, and then [counts none of that run](bugs/bug-6051-sizes-that-were-still-guessed.md). So a change of leader can keep about 64 KiB more.
 - The log gets a small command for each flush of a limited stream partition, at most twice a second, and one for each rise of its start offset. The effect on throughput was not measured.

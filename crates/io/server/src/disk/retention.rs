@@ -68,7 +68,8 @@ impl Settings {
     }
 
     fn limits(&self, id: StreamId) -> Option<StreamLimits> {
-        Some(StreamLimits { retention: self.retention(id)?, share: self.shares.get(id) })
+        let (share, was_ever_compacted) = (self.shares.get(id), self.ever_compacted.contains(&id));
+        Some(StreamLimits { retention: self.retention(id)?, share, was_ever_compacted })
     }
 
     /// A stream that is missing from our map was dropped, unless it is newer than the map. No later map

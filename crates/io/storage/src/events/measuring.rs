@@ -27,11 +27,12 @@ pub struct StreamLimits {
     pub retention: Retention,
     /// The node's share of its quota.
     pub share: Option<u64>,
+    pub was_ever_compacted: bool,
 }
 
 impl From<Retention> for StreamLimits {
     fn from(retention: Retention) -> Self {
-        Self { retention, share: None }
+        Self { retention, share: None, was_ever_compacted: retention.compaction.is_some() }
     }
 }
 
@@ -100,26 +101,31 @@ impl PartitionLog {
     /// The part of its segments that no quota counts.
     ///
     /// - Copies and measured events count no more than their logged sizes.
-    /// - Compacted segments count what they take, since no logged size says what compaction has kept.
-    /// - So do an earlier release's, as before the upgrade. But they must not keep out the new events that a
-    ///   limit in bytes needs before it deletes them.
+    /// - Compacted segments count what they take, since no logged size says what compaction has kept. So do
+    ///   an earlier release's, as before the upgrade.
+    /// - But neither may keep out the new events that a limit in bytes needs before it deletes them.
     fn bytes_outside_quota(&self) -> u64 {
         let retention = self.write_lock.lock().filter(|it| it.compaction.is_none());
         let limit = retention.and_then(|it| it.bytes).unwrap_or(u64::MAX);
-        let (start, segments) = (self.start_offset(), self.segment_list.lock());
+        let (start, compacted_to) = (self.start_offset(), self.compacted_to());
+        let segments = self.segment_list.lock();
         self.with_objects(|list| {
-            let (sizes, mut earlier, mut stored, mut first) = (list.sizes(), 0, 0, None);
-            for segment in segments.intact().filter(|it| it.summary.compacted.is_none()) {
+            let (sizes, mut waiting, mut stored, mut first) = (list.sizes(), 0, 0, None);
+            for segment in segments.intact() {
+                if segment.summary.compacted.is_some() {
+                    waiting += segment.summary.bytes;
+                    continue;
+                }
                 match segment.file_id.origin() {
-                    SegmentOrigin::EarlierRelease => earlier += segment.summary.bytes,
+                    SegmentOrigin::EarlierRelease => waiting += segment.summary.bytes,
                     SegmentOrigin::Copy => stored += segment.summary.bytes,
                     SegmentOrigin::Log => stored += segment.bytes_before(sizes.end().max(start)),
                 }
                 first.get_or_insert(segment.file_id.first.max(start));
             }
             let logged = first.map_or(0, |first| sizes.bytes_around(first..segments.end()));
-            let over_limit = (earlier + sizes.bytes()).saturating_sub(limit);
-            stored.saturating_sub(logged) + earlier.min(over_limit)
+            let over_limit = (waiting + sizes.after(compacted_to).bytes()).saturating_sub(limit);
+            stored.saturating_sub(logged) + waiting.min(over_limit)
         })
     }
 }

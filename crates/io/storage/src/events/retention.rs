@@ -99,7 +99,7 @@ impl EventStore {
                 let (sizes, measured) = log.measure(limits)?;
                 let noted_to =
                     self.ages.lock().get(&partition).map(EventAges::end).unwrap_or_default();
-                plan.expiries.extend(log.expiry(retention, cutoff, noted_to, &sizes)?.map(command));
+                plan.expiries.extend(log.expiry(limits, cutoff, noted_to, &sizes)?.map(command));
                 plan.reports
                     .extend(measured.into_iter().chain(log.eviction(now.date)).map(command));
                 plan.reports.extend(log.regained()?.map(command));
@@ -160,18 +160,21 @@ impl EventStore {
 }
 
 impl PartitionLog {
-    /// The command that deletes what `retention` allows, if that is anything. Events with dates before
+    /// The command that deletes what the limits allow, if that is anything. Events with dates before
     /// `cutoff` are old enough. `noted_to` is the end of the partition's ages.
     fn expiry(
         &self,
-        retention: Retention,
+        StreamLimits { retention, was_ever_compacted, .. }: StreamLimits,
         cutoff: Timestamp,
         noted_to: Timestamp,
         sizes: &EventSizes,
     ) -> Result<Option<TierChange>> {
         let (start, end) = (self.with_objects(|list| list.start()), self.end());
         let limit = retention.bytes.filter(|_| retention.compaction.is_none());
+        // Events that this replica lacks may have been compacted too.
+        let lacking = was_ever_compacted.then(|| self.lacking().pop()).flatten();
         let by_bytes = limit.map(|it| sizes.expiry(it)).filter(|&it| it >= self.compacted_to());
+        let by_bytes = by_bytes.filter(|&it| lacking.is_none_or(|hole| it >= hole.end));
         if retention.compaction.is_some() && self.requested_pass.lock().pending().is_some() {
             self.directory.streams.note_change(self.id.stream);
         }

@@ -513,6 +513,7 @@ impl EventSegment {
     }
 
     /// What its events from `from` on take, by extent. It reads the extent that `from` divides, if any.
+    /// A compressed run that `from` divides counts as nothing, since nothing says what its parts take.
     pub fn sizes_from(&self, disk: &dyn Disk, from: Offset) -> Result<Vec<SizedRange>> {
         let (extents, mut sizes) = (self.extents(disk)?, Vec::new());
         if extents.last().is_none_or(|it| it.end < self.summary.end) {
@@ -522,11 +523,8 @@ impl EventSegment {
             let mut bytes = extent.len as u64;
             if extent.first < from {
                 let (_, batches) = self.load(disk, |index| index.covering(from, 0))?;
-                let part = |(_, it): &LocatedBatch| {
-                    let wanted = it.end().0.saturating_sub(from.max(it.first).0);
-                    it.len as u64 * wanted / u64::from(it.span)
-                };
-                bytes = batches.iter().map(part).sum();
+                let whole = batches.iter().filter(|(_, it)| from <= it.first);
+                bytes = whole.map(|(_, it)| it.len as u64).sum();
             }
             sizes.push(SizedRange { end: extent.end.min(self.summary.end), bytes: bytes.max(1) });
         }

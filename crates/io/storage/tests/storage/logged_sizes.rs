@@ -19,7 +19,8 @@ use crate::events::{FIRST, STREAM};
 const VALUE_BYTES: usize = 1000;
 const LIMIT: u64 = 50_000;
 const LIMITED: Retention = Retention { bytes: Some(LIMIT), ..Retention::FOR_EVER };
-const QUOTA: StreamLimits = StreamLimits { retention: Retention::FOR_EVER, share: Some(LIMIT) };
+const QUOTA: StreamLimits =
+    StreamLimits { retention: Retention::FOR_EVER, share: Some(LIMIT), was_ever_compacted: false };
 
 /// A replica whose log accepts every command at once.
 pub struct Replica {
@@ -468,6 +469,63 @@ fn events_that_compaction_has_removed_do_not_count_once_it_is_turned_off() {
     replica.write(0..100, true);
     replica.lead(LIMITED);
     assert!((43..50).contains(&replica.kept()) && !replica.is_named(LIMITED));
+}
+
+#[test]
+fn a_leader_that_has_yet_to_copy_compacted_events_does_not_count_them() {
+    let (old, limits) =
+        (Replica::new(false), StreamLimits { was_ever_compacted: true, ..LIMITED.into() });
+    old.write((0..5).chain([5; 200]), true);
+    old.lead(compacted(Some(LIMIT)));
+    old.compact(compacted(Some(LIMIT)));
+    assert!(old.store.stream_sizes()[&STREAM] < LIMIT);
+    let leader = Replica::new(false);
+    leader.hear(old.logged());
+    leader.store.extend_to(STREAM, FIRST, old.offsets().end);
+    leader.lead(limits);
+    assert_eq!(leader.offsets().start, Offset(0));
+    leader.write(0..100, true);
+    leader.lead(limits);
+    assert!((43..50).contains(&leader.kept()), "{} are left", leader.kept());
+}
+
+#[test]
+fn a_quota_admits_the_events_that_push_out_compacted_ones_once_compaction_is_turned_off() {
+    let (replica, retention) =
+        (Replica::new(false), Retention { bytes: Some(LIMIT * 3 / 4), ..LIMITED });
+    replica.write((0..30).chain([0; 200]), true);
+    replica.lead(compacted(retention.bytes));
+    replica.compact(compacted(retention.bytes));
+    replica.lead(StreamLimits { retention, ..QUOTA });
+    assert!(replica.store.quota_sizes(|_| Some(LIMIT / 2))[&STREAM] >= LIMIT / 2);
+    while replica.offsets().start == Offset(0) {
+        assert!(!replica.is_full());
+        replica.write([0], true);
+        replica.lead(StreamLimits { retention, ..QUOTA });
+    }
+}
+
+#[test]
+fn a_new_leader_counts_no_part_of_a_compressed_run_that_was_partly_measured() {
+    let (old, new) = (Replica::new(true), Replica::new(true));
+    let mut noise = vec![0; 2000];
+    ChaCha8Rng::seed_from_u64(0).fill_bytes(&mut noise);
+    let append = |to: &Replica, value: &[u8]| {
+        let events = [Event::new("key", Vec::from(value))];
+        to.store.append(STREAM, FIRST, to.offsets().end, Timestamp(0), &events).unwrap();
+    };
+    [&old, &new].iter().for_each(|it| append(it, &noise));
+    old.store.sync(STREAM, FIRST).unwrap();
+    old.lead(LIMITED);
+    // The new leader compresses these together with the noise.
+    (0..10).for_each(|_| append(&new, &[0; 150]));
+    new.store.sync(STREAM, FIRST).unwrap();
+    let stored = new.store.stream_sizes()[&STREAM];
+    assert!(stored < 3000, "{stored} bytes are not compressed");
+    new.hear(old.logged());
+    new.lead(LIMITED);
+    assert_eq!(new.logged().end(), Offset(11));
+    assert!(new.logged().bytes() <= stored, "{} of {stored} bytes count", new.logged().bytes());
 }
 
 #[test]

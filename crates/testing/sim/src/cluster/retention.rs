@@ -39,7 +39,7 @@ impl Cluster {
         let retention = |id| retentions.get(&id).copied();
         store.maintain().expect(SOUND);
         let shares = QuotaShares::new(&process.map, process.node);
-        let limits = |id| Some(StreamLimits { retention: retention(id)?, share: shares.get(id) });
+        let limits = |id| Some(StreamLimits { share: shares.get(id), ..retention(id)?.into() });
         let leads = |id, term| process.term_led(process.map.group_of(id)) == Some(term);
         let mut expired = store.plan_retention(now, limits, leads).expect(SOUND);
         let reports = expired.take_reports();
