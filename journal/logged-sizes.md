@@ -50,8 +50,8 @@ These options were rejected by argument.
 
 It found [two sizes that were still guessed](bugs/bug-6051-sizes-that-were-still-guessed.md), and [a quota that could block a limit](bugs/bug-6052-quota-blocks-a-once-compacted-stream.md).
 
-- **On three nodes,** a stream with a limit of 1 MB went through the upgrade from cluster version 7, a kill of each node, the replacement of each disk and a standby, under writes. No partition that had lost events kept under the limit,
-  and each was back within 15% of it after 1.2 limits of new events. All 156 backups that ran meanwhile passed.
+- **On three nodes,** a stream with a limit of 1 MB went through the upgrade from cluster version 7, a kill of each node, the replacement of each disk, a standby and its promotion, under writes. No partition that had lost events kept under the limit,
+  and each was back within 20% of it after 1.2 limits of new events. All 174 backups that ran meanwhile passed.
 - **`kore bench orders --keep-bytes 512KiB`** on 8 partitions, through a rolling restart, held each node's events under 6.3 MiB over 97,801 verified updates.
 - **With `--tier-after 2s`,** the status named the stream again after the kills. By reading, a segment can be evicted between its write and the next measurement. That only keeps more, and only in the tier.
   An eviction that waited for the size would end it, but would make a full follower wait for its leader's flush. It was not built.

@@ -30,10 +30,12 @@ TxnOffsetCommit may leave out the member and its generation. KafkaJS always does
 - **`kore group describe` learns of a refusal from a row** beside the group's settings, which lasts a day. A counter in the coordinator would be lost at its next move. TxnOffsetCommit has no field for a message.
 - **A transaction that is open across the upgrade** becomes abort-only if its row shows an unnamed offset whose partition had an owner, or had lately lost one. Rows from before cluster version 7 do not show that, and commit under their fencing token.
 
-## What is left
+## What an independent test found
 
-A deleted group has no history. Kore deletes a group after a minute with no member and no committed offset. Two members that both lost such a group before its first commit, and both wake after that minute, can both commit.
-A row that outlives the group would end that, at the price of one row for each throwaway group that a tool makes. This is argued, not tested.
+A group that Kore deleted as idle had no history, so two frozen members both paid. [A row now outlasts the group](bugs/bug-6050-idle-group-forgets-its-members.md) by 7 days. After those, or after `kore group delete`, it has none.
+
+These held, with real KafkaJS on three nodes: a member's transaction that was open across the upgrade from cluster version 7 was fenced, and one in a group that nobody had joined committed. A first member fenced an open transaction.
+The refusal and `accept` outlasted a killed node and a restore, and the refusal the upgrade. A commit after a restore got `UNKNOWN_SERVER_ERROR`.
 
 ## Unknown after a restore
 

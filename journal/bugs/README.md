@@ -703,6 +703,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5001-ballast-lags-a-burst](bug-5001-ballast-lags-a-burst.md) | The room for a rewrite lagged behind a burst of writes. | The size is reported before early checkpoints. | Fixed. |
 | [bug-5002-mark-pins-a-small-log](bug-5002-mark-pins-a-small-log.md) | The node's last mark kept a small log from being trimmed in a burst. | It is renewed early. | Fixed. |
 | [bug-5003-slow-deletes-free-too-little](bug-5003-slow-deletes-free-too-little.md) | Slow deletes freed only enough memory to end a shortage. | Rows are moved for a minute more. | Fixed. |
+| [bug-6050-idle-group-forgets-its-members](bug-6050-idle-group-forgets-its-members.md) | A group that was deleted as idle took its former members' unnamed offsets. | A row outlasts the group by a week. | Fixed. |
+| [bug-6051-sizes-that-were-still-guessed](bug-6051-sizes-that-were-still-guessed.md) | A new leader counted bytes that no event had. | A divided run, and compacted events that it lacks, count as nothing. | Fixed. |
+| [bug-6052-quota-blocks-a-once-compacted-stream](bug-6052-quota-blocks-a-once-compacted-stream.md) | A quota kept out the events that would push out compacted ones. | It excuses those, as an earlier release's. | Fixed. |
 | [bug-5352-whole-replica-rebuilt-during-a-backup](bug-5352-whole-replica-rebuilt-during-a-backup.md) | A backup is short if the only whole replica is rebuilt while it is copied. | A backup skips nothing past the earliest start at the cut. | Fixed. |
 | [bug-5503-upgraded-stream-fills-the-disk](bug-5503-upgraded-stream-fills-the-disk.md) | After an upgrade, a Kafka stream can fill the disks. | The status names the stream, and the upgrade steps say to trim or leave room. | A stated cost. |
 | [bug-6000-unreadable-profile-means-amazon](bug-6000-unreadable-profile-means-amazon.md) | An AWS profile that Kore could not read meant Amazon. | Such a file or profile is an error, and AWS's other spellings are read. | Fixed. |

@@ -267,6 +267,25 @@ mod tests {
     }
 
     #[test]
+    fn only_a_groups_admin_changes_its_settings_and_only_its_readers_see_them() {
+        let allows = |grant, request: &Request| {
+            let check = |it: Permission| covers(grant, it).then_some(()).ok_or(());
+            Permission::check_request(request, check).is_ok()
+        };
+        let save = kore_model::group::GroupSettings::default().save("payer", None);
+        let requests =
+            [Request::Get(GroupSettingsRow::Settings.key("payer")), Request::Batch(save)];
+        for (grant, expected) in [
+            ("admin:group:payer", [true, true]),
+            ("read,write:group:payer", [true, false]),
+            ("admin:group:other", [false, false]),
+            ("admin:table:*", [false, false]),
+        ] {
+            assert_eq!(requests.each_ref().map(|it| allows(grant, it)), expected, "{grant}");
+        }
+    }
+
+    #[test]
     fn a_grant_covers_its_own_right_kind_and_names() {
         let read = |name| Permission::table(Right::Read, name);
         assert!(covers("read:table:orders", read("orders")));

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use bytes::Bytes;
-use kore_model::transaction::{ThreadRow, TransactionKey, TransactionTable};
-use kore_model::{Batch, Key, Name};
+use kore_model::transaction::{ID_LIFETIME, ThreadRow, TransactionKey, TransactionTable};
+use kore_model::{Batch, Generation, Key, Mutation, Name};
 
 use crate::group::Group;
 use crate::streams::StreamPartitionId;
@@ -22,6 +22,8 @@ pub struct Fencing {
     last_owners: BTreeMap<StreamPartitionId, Name>,
     due: BTreeSet<StreamPartitionId>,
     threads: BTreeMap<ThreadRow, bool>,
+    /// Whether the row of [`TransactionKey::of_former_members`] is to exist, if that is to change.
+    has_former_members: Option<bool>,
 }
 
 impl Fencing {
@@ -33,6 +35,18 @@ impl Fencing {
     /// Notes offsets that no member committed. An open transaction must not overwrite those.
     pub fn on_reset(&mut self, partitions: Vec<StreamPartitionId>) {
         self.due.extend(partitions);
+    }
+
+    /// Notes that Kore is deleting the group as unused. Its former members may yet wake.
+    pub fn on_expiry(&mut self, group: &Group) {
+        if group.metadata.generation > Generation(0) {
+            self.has_former_members = Some(true);
+        }
+    }
+
+    /// Notes that a user is deleting the group, with its history.
+    pub fn on_delete(&mut self) {
+        self.has_former_members = Some(false);
     }
 
     /// Notes the owners that are about to be saved.
@@ -68,6 +82,9 @@ impl Fencing {
             let key = stored(row.key(group));
             batch = if is_kept { batch.put(key, Bytes::new()) } else { batch.delete(key) };
         }
-        batch
+        let Some(is_kept) = self.has_former_members.take() else { return batch };
+        let put = Mutation::Put { value: Bytes::new(), ttl: Some(ID_LIFETIME) };
+        let key = stored(TransactionKey::of_former_members(group));
+        batch.write(key, if is_kept { put } else { Mutation::Delete })
     }
 }

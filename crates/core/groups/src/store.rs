@@ -256,6 +256,9 @@ impl GroupStore {
                 if changes.is_changed || !changes.offsets.is_empty() {
                     changes.is_changed |= self.group.unused_since.take().is_some();
                 }
+                if is_deleted {
+                    self.fencing.on_delete();
+                }
                 self.exists = (self.exists || changes.is_changed) && !is_deleted;
                 return self.queue_changes(changes);
             }
@@ -308,10 +311,15 @@ impl GroupStore {
     pub fn expire(&mut self, unused: &UnusedGroup, map: &ClusterMap, rng: &mut ChaCha8Rng) {
         self.note_dropped(map);
         if self.idle_time().is_some() && self.group.unused_since == Some(unused.since) {
-            (self.group.unused_since, self.exists) = (None, false);
+            self.mark_expired();
             let changes = self.with_context(map, rng, Members::delete);
             self.queue_changes(changes);
         }
+    }
+
+    fn mark_expired(&mut self) {
+        (self.group.unused_since, self.exists) = (None, false);
+        self.fencing.on_expiry(&self.group);
     }
 
     /// Whether it has offsets of dropped streams to delete, and could start on that now.
@@ -354,7 +362,7 @@ impl GroupStore {
             self.offset_check = Some((IDLE_GROUP_TIMEOUT, checked));
         } else {
             self.group.metadata.streams = TrackedStreams::default();
-            (self.group.unused_since, self.exists) = (None, false);
+            self.mark_expired();
             self.queue_changes(Changes { is_changed: true, ..Changes::default() });
         }
     }
@@ -583,11 +591,11 @@ mod tests {
         for write in store.take_batch().unwrap().writes {
             *tables.entry(write.key.table).or_default() += 1;
         }
-        // One deletion's offsets and fencing tokens, the list of its threads, and the group.
+        // One deletion's offsets and fencing tokens, the rows of its threads and former members, and the group.
         let (all, tokens) =
             (limits::STREAM_PARTITIONS, kore_model::transaction::TransactionTable::TOKENS);
         let expected =
-            [(GroupTable::Offsets.name(), all), (tokens, all + 1), (GroupTable::Groups.name(), 1)];
+            [(GroupTable::Offsets.name(), all), (tokens, all + 2), (GroupTable::Groups.name(), 1)];
         assert_eq!(tables, expected.into());
     }
 }

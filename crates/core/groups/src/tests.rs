@@ -12,6 +12,7 @@ use kore_model::group::{
     GroupError, GroupHeartbeat, GroupRequest, GroupResponse, GroupResult, GroupSubscription,
     IncrementalHeartbeat, MemberEpoch, SessionTiming, Start, StreamPartitionRef,
 };
+use kore_model::transaction::{TransactionKey, TransactionTable};
 use kore_model::{
     AbortReason, Batch, CommittedOffset, Condition, Expect, FoundState, Generation, GroupTable,
     Key, Mutation, Name, NodeId, NotAttempted, Offset, RaftGroupId, Receipt, Resource, Response,
@@ -372,4 +373,30 @@ fn starts_resets_and_deletions_in_one_batch_keep_their_order() {
         let committed = rig.ask(0, GroupRequest::FetchOffsets(None));
         assert_eq!(committed, Ok(GroupResponse::Offsets(offsets(expected))));
     }
+}
+
+#[test]
+fn a_group_that_is_deleted_as_idle_leaves_a_row_only_if_it_has_had_members() {
+    let mut rig = Rig::with_streams(1);
+    let has_row = |rig: &Rig, group| {
+        let key = TransactionKey::of_former_members(group).stored();
+        rig.rows
+            .values()
+            .any(|it| it.contains_key(&Key::new(TransactionTable::TOKENS, key.clone())))
+    };
+    rig.beat(0, MemberEpoch::Join).unwrap();
+    rig.beat(0, MemberEpoch::Leave).unwrap();
+    let partitions = last_partitions(1);
+    rig.ask(1, GroupRequest::PrepareOffsets { identity: None, partitions, accepts_unnamed: false })
+        .unwrap();
+    rig.tick(Duration::from_secs(70).div_duration_f64(crate::TICK) as usize);
+    assert_eq!(
+        [0, 1].map(|it| rig.ask(it, GroupRequest::Describe).err()),
+        [Some(GroupError::UnknownGroup), Some(GroupError::UnknownGroup)]
+    );
+    assert_eq!(["g0", "g1"].map(|it| has_row(&rig, it)), [true, false]);
+    rig.commit(0, 1);
+    assert!(has_row(&rig, "g0"));
+    rig.ask(0, GroupRequest::Delete).unwrap();
+    assert!(!has_row(&rig, "g0"));
 }

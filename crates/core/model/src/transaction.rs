@@ -99,7 +99,8 @@ pub enum TransactionTable {
     /// The record batches of open transactions. None expires while its head is locked.
     Staged,
     /// The fencing token of each group and stream partition. The group's coordinator deletes it when
-    /// the partition goes to another member. The table also has each [`ThreadRow`].
+    /// the partition goes to another member. The table also has each [`ThreadRow`], and each
+    /// [`TransactionKey::of_former_members`].
     Tokens,
     /// For each group and stream partition, the transactional IDs that commit its offset.
     Committers,
@@ -180,6 +181,11 @@ impl TransactionKey {
         partition: StreamPartition,
     ) -> Self {
         Self { bytes: GroupTable::key("", stream, partition), ..Self::of_id(table, group) }
+    }
+
+    /// The key of the row that says that Kore deleted a group which had had members. It lasts [`ID_LIFETIME`].
+    pub fn of_former_members(group: &str) -> Self {
+        Self { bytes: "former members".into(), ..Self::of_id(TransactionTable::Tokens, group) }
     }
 
     pub fn of_settings(group: &str, row: GroupSettingsRow) -> Self {

@@ -110,6 +110,9 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 }
                 prepared => prepared?,
             };
+            if identity.is_none() && !accepts_unnamed && self.has_former_members(&group).await? {
+                return self.refuse_unnamed(from, &open, group).await;
+            }
             let mut missing =
                 TransactionBatch { is_cleanup: current.is_open(), ..TransactionBatch::default() };
             for rows in &found {

@@ -28,6 +28,12 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         Ok(GroupSettings::decode(get(self.host, key).await?.as_ref()).accepts_unnamed_offsets())
     }
 
+    /// Whether Kore has lately deleted a group of this name that had had members. Ask only once the group's
+    /// coordinator has answered, because any deletion that it made before that has then been saved.
+    pub(crate) async fn has_former_members(&self, group: &str) -> Result<bool> {
+        Ok(get(self.host, TransactionKey::of_former_members(group)).await?.is_some())
+    }
+
     /// Makes the `open` transaction abort-only, and only then returns the refusal.
     pub(crate) async fn refuse_unnamed(
         &self,

@@ -122,6 +122,17 @@ fn a_transaction_whose_offsets_were_refused_commits_no_record() {
 }
 
 #[test]
+fn a_group_that_was_deleted_as_unused_still_refuses_its_former_members() {
+    let host = Host::new();
+    let row = TransactionBatch::default().put(TransactionKey::of_former_members("group"), "");
+    run(host.call(TransactionRequest::Batch(row)));
+    let producer = Producer::new(&host, "a");
+    producer.add(0).and_then(|()| producer.put(0, "a")).unwrap();
+    assert_eq!(run(producer.send_offset(false)), refused());
+    assert_eq!((run(producer.end(true)), &*letters(&host)), (Err(TransactionError::Fenced), ""));
+}
+
+#[test]
 fn a_late_refusal_of_offsets_stops_no_later_transaction() {
     let host = Host::new();
     host.rig().has_had_members = true;
