@@ -55,9 +55,9 @@ pub(crate) struct Coordinator<C> {
     backing_off: BTreeMap<Priority, u64>,
     bytes: usize,
     /// What the batches of each of our own partitions count for. Their reads are left out.
-    shares: BTreeMap<PartitionId, PartitionShare>,
+    shares: BTreeMap<PartitionId, RaftGroupShare>,
     /// The partitions whose votes have lately been overdue, and when that was last so.
-    overdue_partitions: BTreeMap<RaftGroupId, Instant>,
+    overdue_groups: BTreeMap<RaftGroupId, Instant>,
     resends: ResendPacer,
     /// The sessions with hot homes. They last for the whole term, because home relies on their
     /// serial numbers never starting again.
@@ -67,7 +67,7 @@ pub(crate) struct Coordinator<C> {
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
-struct PartitionShare {
+struct RaftGroupShare {
     batches: usize,
     bytes: usize,
 }
@@ -99,7 +99,7 @@ impl<C> Coordinator<C> {
             backing_off: BTreeMap::new(),
             bytes: 0,
             shares: BTreeMap::new(),
-            overdue_partitions: BTreeMap::new(),
+            overdue_groups: BTreeMap::new(),
             resends: ResendPacer::default(),
             sessions: BTreeMap::new(),
             remote: 0,
@@ -144,17 +144,16 @@ impl<C> Coordinator<C> {
         {
             return cx.reply(submission.caller, Response::NotAttempted(why.into()));
         }
-        if submission.plan.home() != cx.partition.id() {
+        if submission.plan.home() != cx.state.id() {
             return self.submit_remote(submission, cx);
         }
-        if let Some(duplicate) =
-            submission.plan.id_at_home().and_then(|id| cx.partition.duplicate(&id))
+        if let Some(duplicate) = submission.plan.id_at_home().and_then(|id| cx.state.duplicate(&id))
         {
             return cx.reply(submission.caller, response_to_duplicate(duplicate));
         }
         let Some(submission) = self.join_inflight_copy(submission, cx) else { return };
         let plan = &submission.plan;
-        let is_shared = cx.partition.layout().partitions_per_group() > 1;
+        let is_shared = cx.state.layout().partitions_per_group() > 1;
         if self.batches.len() >= INFLIGHT_MAX
             || self.bytes + plan.bytes > BYTES_MAX
             || is_shared && self.is_crowding(plan.home_partition)
@@ -179,7 +178,7 @@ impl<C> Coordinator<C> {
     fn submit_remote(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let Submission { plan, .. } = &submission;
         let home = plan.home();
-        assert!(plan.can_be_coordinated_by(cx.partition.id()), "the batch was routed by its plan");
+        assert!(plan.can_be_coordinated_by(cx.state.id()), "the batch was routed by its plan");
         if self.remote >= INFLIGHT_MAX / 4 || self.bytes + plan.bytes > BYTES_MAX / 4 {
             return cx.reply(submission.caller, BUSY);
         }
@@ -196,10 +195,7 @@ impl<C> Coordinator<C> {
     }
 
     pub fn overdue_participant(&self, plan: &BatchPlan) -> Option<RaftGroupId> {
-        plan.away
-            .iter()
-            .map(|away| away.partition)
-            .find(|it| self.overdue_partitions.contains_key(it))
+        plan.away.iter().map(|away| away.group).find(|it| self.overdue_groups.contains_key(it))
     }
 
     /// Starts as many of the session's batches as its window has room for.
@@ -314,7 +310,7 @@ impl<C> Coordinator<C> {
         vote: Vote,
         cx: &mut TxnContext<C>,
     ) {
-        self.overdue_partitions.remove(&from);
+        self.overdue_groups.remove(&from);
         self.resends.on_vote(from);
         let room = BYTES_MAX - self.bytes;
         if let Some(batch) = self.batch_mut(attempt) {
@@ -326,7 +322,7 @@ impl<C> Coordinator<C> {
     }
 
     pub fn on_no_room(&mut self, attempt: Attempt, from: RaftGroupId, cx: &mut TxnContext<C>) {
-        self.overdue_partitions.remove(&from);
+        self.overdue_groups.remove(&from);
         if let Some(batch) = self.batch_mut(attempt) {
             let next = batch.on_no_room(from, cx);
             self.take_step(attempt.sequence, next, cx);
@@ -361,10 +357,10 @@ impl<C> Coordinator<C> {
     pub fn tick(&mut self, cx: &mut TxnContext<C>) {
         self.shed_lock_waiters(cx);
         let (now, mut steps) = (cx.now, Vec::new());
-        self.overdue_partitions.retain(|_, seen| now < *seen + OVERDUE_MEMORY);
+        self.overdue_groups.retain(|_, seen| now < *seen + OVERDUE_MEMORY);
         let has_few = self.batches.len() < PACED_BATCHES;
         for (&sequence, batch) in &mut self.batches {
-            self.overdue_partitions.extend(batch.overdue(now).map(|late| (late, now)));
+            self.overdue_groups.extend(batch.overdue(now).map(|late| (late, now)));
             if let Some(session) = self.sessions.get_mut(&batch.attempt.home) {
                 session.running -= u32::from(batch.leave_window(now));
                 if batch.is_answer_late(now) {
@@ -456,8 +452,7 @@ impl<C> Coordinator<C> {
     /// Answers every caller at the end of the term. A batch whose Decide may commit has an unknown
     /// outcome, and the rest were not attempted.
     pub fn resign(self, leader: Option<NodeId>, cx: &mut TxnContext<C>) {
-        let not_leader =
-            Response::NotAttempted(NotAttempted::not_leader(cx.partition.id(), leader));
+        let not_leader = Response::NotAttempted(NotAttempted::not_leader(cx.state.id(), leader));
         for mut session in self.sessions.into_values() {
             session.refuse_all(&not_leader, cx);
         }
@@ -491,7 +486,7 @@ impl<C> Coordinator<C> {
     fn next_attempt(&mut self, home: RaftGroupId, cx: &TxnContext<C>) -> Attempt {
         self.last_sequence += 1;
         let sequence = self.last_sequence;
-        if home == cx.partition.id() {
+        if home == cx.state.id() {
             Attempt { home, term: self.term, session: SessionId::HOME, sequence }
         } else {
             self.session(home).attempt(sequence)
@@ -524,7 +519,7 @@ impl<C> Coordinator<C> {
                 self.backing_off.insert(self.batches[&sequence].priority, sequence);
             }
             // An earlier copy may have committed, so home must look its ID up before it refuses the batch.
-            NextStep::Retry if cx.partition.is_fenced() => {
+            NextStep::Retry if cx.state.is_fenced() => {
                 let plan = &self.batches[&sequence].plan;
                 let why = match plan.id {
                     Some(_) => NotAttempted::not_leader(plan.home(), None),

@@ -13,7 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
 use kore_model::{AbortReason, RaftGroupId, Term};
-use kore_partition::{Attempt, Decide, DecideResult, PartitionCommand, SessionId, Unordered, rare};
+use kore_partition::{Attempt, Decide, DecideResult, RaftGroupCommand, SessionId, Unordered, rare};
 
 use crate::{Message, TxnContext};
 
@@ -92,13 +92,13 @@ impl DecideGate {
         if attempt.term < self.term {
             return cx.send(attempt.coordinator(), Message::Reopen { attempt });
         }
-        let is_ours = (attempt.home, attempt.term) == (cx.partition.id(), self.term)
+        let is_ours = (attempt.home, attempt.term) == (cx.state.id(), self.term)
             && !decide.participants.iter().any(|participant| participant.has_events);
         let has_room = self.deciding < DECIDING_MAX;
         // The coordinator may have been deposed, and have a map from before the name was made again.
         // After a few conflicts it sends its caller here.
         let meets_drop = matches!(decide.votes, Err(AbortReason::Dropped))
-            || cx.partition.dropped_part_of(&decide.sub_batch).is_some();
+            || cx.state.dropped_part_of(&decide.sub_batch).is_some();
         let Some(remote) = self.remote(attempt).filter(|_| is_ours) else {
             return rare!("a remote Decide outlived its session");
         };
@@ -109,7 +109,7 @@ impl DecideGate {
         if has_room && !meets_drop && remote.is_open(attempt.sequence) {
             remote.deciding.push_back(attempt);
             self.deciding += 1;
-            cx.propose(PartitionCommand::Decide(decide));
+            cx.propose(RaftGroupCommand::Decide(decide));
         } else {
             rare!("a remote Decide came after its attempt was aborted");
             self.answer(attempt, DecideResult::Conflict, cx);
@@ -131,7 +131,7 @@ impl DecideGate {
 
     fn answer<C>(&self, attempt: Attempt, result: DecideResult, cx: &mut TxnContext<C>) {
         let window = self.window();
-        let committed = cx.partition.record(attempt).and_then(|record| record.committed);
+        let committed = cx.state.record(attempt).and_then(|record| record.committed);
         cx.send(attempt.coordinator(), Message::Decided { attempt, result, window, committed });
     }
 

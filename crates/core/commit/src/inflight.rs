@@ -12,7 +12,7 @@ use kore_model::{
 };
 use kore_partition::{
     Attempt, Decide, DecideResult, Decision, Duplicate, IdLifetime, PartResults, Participant,
-    Participants, PartitionCommand, Priority, SubBatch, Vote, rare,
+    Participants, Priority, RaftGroupCommand, SubBatch, Vote, rare,
 };
 use smallvec::SmallVec;
 
@@ -171,7 +171,7 @@ impl<C> InflightBatch<C> {
     /// Whether an attempt begun now could only lose a conflict for one of home's locks.
     pub fn would_die_at_home(&self, attempt: Attempt, cx: &TxnContext<C>) -> bool {
         let own = self.sub_batch(&self.plan.own);
-        !attempt.is_remote() && cx.partition.would_die(attempt, self.priority, &own, |_| true)
+        !attempt.is_remote() && cx.state.would_die(attempt, self.priority, &own, |_| true)
     }
 
     /// Backs off in place of an attempt, and so sends and logs nothing.
@@ -242,7 +242,7 @@ impl<C> InflightBatch<C> {
     /// The participant's place in `votes`, if its vote is still wanted.
     fn awaited_vote(&self, from: RaftGroupId) -> Option<usize> {
         let Stage::Voting { .. } = self.stage else { return None };
-        let index = self.plan.away.binary_search_by_key(&from, |away| away.partition);
+        let index = self.plan.away.binary_search_by_key(&from, |away| away.group);
         index.ok().filter(|&at| self.votes[at].is_none())
     }
 
@@ -380,7 +380,7 @@ impl<C> InflightBatch<C> {
     /// Resends the Prepare to those of these partitions that have not voted.
     pub fn resend_prepares_to(&self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         if let Stage::Voting { .. } = self.stage {
-            self.send_prepares_where(|partition| moved.contains(&partition), false, cx);
+            self.send_prepares_where(|group| moved.contains(&group), false, cx);
         }
     }
 
@@ -390,7 +390,7 @@ impl<C> InflightBatch<C> {
             return (**refusal).clone();
         }
         match self.missing_vote().filter(|_| self.conflicts == 0 || self.suspect.is_some()) {
-            Some(partition) => NotAttempted::unavailable(partition),
+            Some(raft_group) => NotAttempted::unavailable(raft_group),
             None => self.doubtful.map_or(NotAttempted::Contended, |group| {
                 NotAttempted::ClocksInDoubt { partition: group.first_partition() }
             }),
@@ -425,8 +425,8 @@ impl<C> InflightBatch<C> {
         cx: &mut TxnContext<C>,
     ) {
         for (away, vote) in self.plan.away.iter().zip(&self.votes) {
-            let is_asked = self.suspect.is_none_or(|suspect| suspect == away.partition);
-            if vote.is_none() && is_asked && is_selected(away.partition) {
+            let is_asked = self.suspect.is_none_or(|suspect| suspect == away.group);
+            if vote.is_none() && is_asked && is_selected(away.group) {
                 let (attempt, priority) = (self.attempt, self.priority);
                 let message = match self.plan.id.filter(|_| self.plan.refusal.is_some()) {
                     Some(id) => Message::LookUp { attempt, id },
@@ -436,7 +436,7 @@ impl<C> InflightBatch<C> {
                     }
                     None => Message::Prepare { attempt, priority, sub_batch: self.sub_batch(away) },
                 };
-                cx.actions.push(TxnAction::Send { to: away.partition, message, is_resend });
+                cx.actions.push(TxnAction::Send { to: away.group, message, is_resend });
             }
         }
     }
@@ -447,24 +447,23 @@ impl<C> InflightBatch<C> {
     }
 
     fn propose(&mut self, cx: &mut TxnContext<C>) {
-        cx.propose(PartitionCommand::Decide(self.build_decide()));
+        cx.propose(RaftGroupCommand::Decide(self.build_decide()));
         self.stage = Stage::Deciding;
     }
 
     /// The participants that hold an intent, according to their votes.
     pub fn participants(&self) -> Participants {
         let voted = self.plan.away.iter().zip(self.votes.iter().flatten());
-        let participant =
-            |(&SubBatchMeta { partition, has_id, has_events, .. }, vote): (_, &Vote)| {
-                let position = match *vote {
-                    Vote::Yes { position, .. } => position,
-                    Vote::No { position, .. } => position?,
-                    Vote::Duplicate(_) | Vote::Conflict | Vote::InDoubt => {
-                        unreachable!("these end the voting")
-                    }
-                };
-                Some(Participant { partition, position, has_id, has_events })
+        let participant = |(&SubBatchMeta { group, has_id, has_events, .. }, vote): (_, &Vote)| {
+            let position = match *vote {
+                Vote::Yes { position, .. } => position,
+                Vote::No { position, .. } => position?,
+                Vote::Duplicate(_) | Vote::Conflict | Vote::InDoubt => {
+                    unreachable!("these end the voting")
+                }
             };
+            Some(Participant { group, position, has_id, has_events })
+        };
         voted.filter_map(participant).collect()
     }
 
@@ -502,8 +501,8 @@ impl<C> InflightBatch<C> {
 
     /// A doubt may last for hours. No attempt begins just before the deadline, which would leave the
     /// caller with an unknown outcome in place of the reason.
-    fn on_doubt(&mut self, partition: RaftGroupId, cx: &mut TxnContext<C>) -> NextStep {
-        self.doubtful = Some(partition);
+    fn on_doubt(&mut self, group: RaftGroupId, cx: &mut TxnContext<C>) -> NextStep {
+        self.doubtful = Some(group);
         let next = self.on_conflict(cx);
         if let (NextStep::BackOff, Stage::Backoff { until }) = (&next, &mut self.stage) {
             let deadline = self.callers.iter().map(|&(_, deadline)| deadline).min();
@@ -537,7 +536,7 @@ impl<C> InflightBatch<C> {
     /// request ID.
     fn abort_away(&self, is_selected: impl Fn(bool) -> bool, cx: &mut TxnContext<C>) {
         for away in self.plan.away.iter().filter(|away| is_selected(away.has_id)) {
-            cx.send(away.partition, self.abort_message());
+            cx.send(away.group, self.abort_message());
         }
     }
 
@@ -550,7 +549,7 @@ impl<C> InflightBatch<C> {
     fn missing_vote(&self) -> Option<RaftGroupId> {
         let Stage::Voting { .. } = self.stage else { return None };
         let missing = self.plan.away.iter().zip(&self.votes).find(|(_, vote)| vote.is_none());
-        self.suspect.or(missing.map(|(away, _)| away.partition))
+        self.suspect.or(missing.map(|(away, _)| away.group))
     }
 
     fn vote_timeout(&self) -> Duration {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_model::{Instant, NodeId, PartitionId, RaftGroupId, Term, Timestamp};
 use kore_partition::{
-    ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, Partition, Vote, rare,
+    ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, RaftGroupState, Vote, rare,
 };
 
 use crate::coordinator::{Coordinator, Submission};
@@ -33,7 +33,7 @@ impl<C> TxnLeader<C> {
     /// transaction record that an earlier leader could have made, and takes over resolving them.
     pub fn new(term: Term, cx: &mut TxnContext<C>) -> Self {
         let mut resolver = Resolver::default();
-        for attempt in cx.partition.recorded() {
+        for attempt in cx.state.recorded() {
             rare!("a new leader took over a record");
             resolver.start(attempt, cx);
         }
@@ -70,8 +70,8 @@ impl<C> TxnLeader<C> {
     }
 
     /// What it has read as a participant, or is about to.
-    pub fn held_reads(&self, partition: &Partition) -> HeldReads {
-        self.participant.held_reads(partition)
+    pub fn held_reads(&self, state: &RaftGroupState) -> HeldReads {
+        self.participant.held_reads(state)
     }
 
     /// Whether the batch needs a partition whose votes are overdue.
@@ -111,7 +111,7 @@ impl<C> TxnLeader<C> {
             // its Prepare, which would leave the intent until the participant's next Inquire. So
             // answer as if that had come already.
             Message::Vote { attempt, vote: Vote::Yes { position, .. } }
-                if attempt.home == cx.partition.id()
+                if attempt.home == cx.state.id()
                     && attempt.term < self.term
                     && !attempt.is_remote() =>
             {
@@ -126,7 +126,7 @@ impl<C> TxnLeader<C> {
             Message::Inquire { attempt, position } => {
                 if let Some(decision) = self.decision(attempt, from, position, cx) {
                     rare!("an inquiry was answered");
-                    let committed = cx.partition.record(attempt).and_then(|it| it.committed);
+                    let committed = cx.state.record(attempt).and_then(|it| it.committed);
                     let position = Some(position);
                     cx.send(from, Message::Resolve { attempt, position, decision, committed });
                 }
@@ -220,14 +220,14 @@ impl<C> TxnLeader<C> {
     fn decision(
         &mut self,
         attempt: Attempt,
-        partition: RaftGroupId,
+        group: RaftGroupId,
         position: ApplyPosition,
         cx: &TxnContext<C>,
     ) -> Option<Decision> {
-        if let Some(record) = cx.partition.record(attempt) {
-            return Some(record.decision(partition, position));
+        if let Some(record) = cx.state.record(attempt) {
+            return Some(record.decision(group, position));
         }
-        let term_is_over = cx.partition.term() > attempt.term;
+        let term_is_over = cx.state.term() > attempt.term;
         if attempt.is_remote() && attempt.term == self.term {
             return self.gate.abort(attempt).then_some(Decision::Abort);
         }

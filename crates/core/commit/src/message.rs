@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kore_model::{Instant, RaftGroupId, Response, Term};
 use kore_partition::{
-    Ack, ApplyPosition, Attempt, CommitTime, Decide, DecideResult, Decision, Partition,
-    PartitionCommand, Priority, RequestIdPart, SessionId, SubBatch, Vote,
+    Ack, ApplyPosition, Attempt, CommitTime, Decide, DecideResult, Decision, Priority,
+    RaftGroupCommand, RaftGroupState, RequestIdPart, SessionId, SubBatch, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -92,7 +92,7 @@ impl Message {
 pub enum TxnAction<C> {
     /// Append this to our own log, either in this term or never. One attempt's commands must keep their
     /// order, and so must the Decides of remote coordinators, and those that have no participants.
-    Propose(PartitionCommand),
+    Propose(RaftGroupCommand),
     /// Send this to the leader of a partition, which may be our own. `is_resend` means that an
     /// earlier message got no answer, so the cached leader may be wrong.
     Send {
@@ -116,12 +116,12 @@ pub enum TxnAction<C> {
 /// The context of one call to a leader: what it may read, and where it puts its actions.
 pub struct TxnContext<'a, C> {
     pub now: Instant,
-    pub partition: &'a Partition,
+    pub state: &'a RaftGroupState,
     pub actions: &'a mut Vec<TxnAction<C>>,
 }
 
 impl<C> TxnContext<'_, C> {
-    pub(crate) fn propose(&mut self, command: PartitionCommand) {
+    pub(crate) fn propose(&mut self, command: RaftGroupCommand) {
         self.actions.push(TxnAction::Propose(command));
     }
 

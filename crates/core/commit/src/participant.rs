@@ -10,7 +10,7 @@ use std::time::Duration;
 use hashbrown::{HashMap, HashSet};
 use kore_model::{AbortReason, Instant, RaftGroupId};
 use kore_partition::{
-    Ack, ApplyPosition, Attempt, CommitTime, Decision, Partition, PartitionCommand, Priority,
+    Ack, ApplyPosition, Attempt, CommitTime, Decision, Priority, RaftGroupCommand, RaftGroupState,
     RequestIdPart, SubBatch, Unordered, Vote, rare,
 };
 
@@ -78,7 +78,7 @@ impl ParticipantRole {
             expected_bytes: 0,
             large_reads: BTreeSet::new(),
             next_inquiry: cx.now,
-            past_positions: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
+            past_positions: [cx.state.position(); REMOTE_INQUIRY_PERIODS],
             rotation: 0,
             conflicts: [0; 2],
             searches: 0,
@@ -93,39 +93,37 @@ impl ParticipantRole {
         reads: &mut ReadBudget,
         cx: &mut TxnContext<C>,
     ) {
-        if let Some(vote) = cx.partition.pending_vote(attempt) {
+        if let Some(vote) = cx.state.pending_vote(attempt) {
             rare!("a vote was repeated");
             self.send_vote(attempt, vote.clone(), cx);
-        } else if !cx.partition.has_intent(attempt) && self.preparing.insert(attempt) {
+        } else if !cx.state.has_intent(attempt) && self.preparing.insert(attempt) {
             let stays = |other| !self.resolving.contains_key(&other);
             let is_crowded = self.conflicts.iter().any(|&count| count >= CROWDED_CONFLICTS);
-            if is_crowded && cx.partition.would_die(attempt, priority, &sub_batch, stays) {
+            if is_crowded && cx.state.would_die(attempt, priority, &sub_batch, stays) {
                 rare!("a doomed Prepare was not logged");
                 return self.on_prepared(attempt, Some(Vote::Conflict), cx);
             }
-            let Some(sub_batch) =
-                self.admit_reads(attempt, priority, sub_batch, reads, cx.partition)
+            let Some(sub_batch) = self.admit_reads(attempt, priority, sub_batch, reads, cx.state)
             else {
                 self.preparing.remove(&attempt);
                 return cx.send(attempt.coordinator(), Message::NoRoom { attempt });
             };
-            cx.propose(PartitionCommand::prepare(attempt, priority, sub_batch));
+            cx.propose(RaftGroupCommand::prepare(attempt, priority, sub_batch));
         }
     }
 
     /// Answers from the applied state. While a copy of the batch holds the ID, it gives no answer,
     /// and the coordinator asks again.
     pub fn look_up<C>(attempt: Attempt, id: &RequestIdPart, cx: &mut TxnContext<C>) {
-        if !cx.partition.is_deciding(id) {
-            let vote = cx.partition.duplicate(id).map_or(Vote::Conflict, Vote::Duplicate);
+        if !cx.state.is_deciding(id) {
+            let vote = cx.state.duplicate(id).map_or(Vote::Conflict, Vote::Duplicate);
             cx.send(attempt.coordinator(), Message::Vote { attempt, vote });
         }
     }
 
-    pub fn held_reads(&self, partition: &Partition) -> HeldReads {
-        let oldest =
-            self.large_reads.iter().find(|(_, it)| is_here(*it, &self.preparing, partition));
-        let bytes = self.expected_bytes + partition.intents_read_bytes();
+    pub fn held_reads(&self, state: &RaftGroupState) -> HeldReads {
+        let oldest = self.large_reads.iter().find(|(_, it)| is_here(*it, &self.preparing, state));
+        let bytes = self.expected_bytes + state.intents_read_bytes();
         HeldReads { bytes, oldest: oldest.map(|&(priority, _)| priority) }
     }
 
@@ -137,10 +135,10 @@ impl ParticipantRole {
         priority: Priority,
         sub_batch: SubBatch,
         reads: &mut ReadBudget,
-        partition: &Partition,
+        state: &RaftGroupState,
     ) -> Option<SubBatch> {
-        let Some(bytes) = partition.bytes_to_read(&sub_batch) else { return Some(sub_batch) };
-        if bytes > UNCOUNTED_BYTES && !reads.take(bytes, priority, self.held_reads(partition)) {
+        let Some(bytes) = state.bytes_to_read(&sub_batch) else { return Some(sub_batch) };
+        if bytes > UNCOUNTED_BYTES && !reads.take(bytes, priority, self.held_reads(state)) {
             return None;
         }
         self.large_reads.extend((bytes > SMALL_BYTES).then_some((priority, attempt)));
@@ -174,7 +172,7 @@ impl ParticipantRole {
         let has_conflict =
             matches!(vote, Some(Vote::Conflict)) || (vote.is_none() && attempt.is_remote());
         if has_conflict && self.searches < SEARCHES_MAX {
-            self.searches += u32::from(cx.partition.intent_count() >= SEARCHED_INTENTS_FEW);
+            self.searches += u32::from(cx.state.intent_count() >= SEARCHED_INTENTS_FEW);
             let is_superseded = |other: Attempt| {
                 let has_same_coordinator = other.coordinator() == attempt.coordinator();
                 other.term < attempt.term
@@ -196,10 +194,10 @@ impl ParticipantRole {
         committed: Option<CommitTime>,
         cx: &mut TxnContext<C>,
     ) {
-        if (is_here(attempt, &self.preparing, cx.partition) || decision != Decision::Abort)
+        if (is_here(attempt, &self.preparing, cx.state) || decision != Decision::Abort)
             && self.resolving.try_insert(attempt, from).is_ok()
         {
-            cx.propose(cx.partition.resolve_command(attempt, position, decision, committed));
+            cx.propose(cx.state.resolve_command(attempt, position, decision, committed));
         }
     }
 
@@ -221,7 +219,7 @@ impl ParticipantRole {
     }
 
     pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
-        self.large_reads.retain(|(_, it)| is_here(*it, &self.preparing, cx.partition));
+        self.large_reads.retain(|(_, it)| is_here(*it, &self.preparing, cx.state));
         if cx.now < self.next_inquiry {
             return;
         }
@@ -230,7 +228,7 @@ impl ParticipantRole {
             (is_old || !attempt.is_remote()) && !self.resolving.contains_key(&attempt)
         };
         let mut due: Vec<_> =
-            cx.partition.unresolved_intents(self.past_positions[0]).filter(is_due).collect();
+            cx.state.unresolved_intents(self.past_positions[0]).filter(is_due).collect();
         if due.iter().filter(|(attempt, _)| attempt.is_remote()).count() > REMOTE_INQUIRIES_FEW {
             self.rotation = (self.rotation + 1) % ROTATION_PERIODS;
             let has_turn = |it: &Attempt| it.sequence % ROTATION_PERIODS == self.rotation;
@@ -243,12 +241,12 @@ impl ParticipantRole {
         (self.conflicts, self.searches) = ([self.conflicts[1], 0], 0);
         self.past_positions.rotate_right(1);
         (self.next_inquiry, self.past_positions[0]) =
-            (cx.now + INQUIRY_PERIOD, cx.partition.position());
+            (cx.now + INQUIRY_PERIOD, cx.state.position());
     }
 
     /// Sends an Inquire for each selected intent now, however young it is.
     fn inquire<C>(&self, is_selected: impl Fn(Attempt) -> bool, cx: &mut TxnContext<C>) {
-        for (attempt, position) in cx.partition.unresolved_intents(cx.partition.position()) {
+        for (attempt, position) in cx.state.unresolved_intents(cx.state.position()) {
             if is_selected(attempt) && !self.resolving.contains_key(&attempt) {
                 cx.send(attempt.home, Message::Inquire { attempt, position });
             }
@@ -257,6 +255,6 @@ impl ParticipantRole {
 }
 
 /// Whether the attempt has an intent on the partition, or is about to.
-fn is_here(attempt: Attempt, preparing: &HashSet<Attempt>, partition: &Partition) -> bool {
-    partition.has_intent(attempt) || preparing.contains(&attempt)
+fn is_here(attempt: Attempt, preparing: &HashSet<Attempt>, state: &RaftGroupState) -> bool {
+    state.has_intent(attempt) || preparing.contains(&attempt)
 }

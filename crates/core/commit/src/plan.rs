@@ -16,7 +16,7 @@ use kore_model::{
     StreamInfo, limits,
 };
 use kore_partition::{
-    AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, Partition, RequestIdPart, RowKey,
+    AddLocking, BatchPart, ChangeRef, IdLifetime, KeyRef, RaftGroupState, RequestIdPart, RowKey,
     SubBatch, SubBatchHeader,
 };
 use smallvec::SmallVec;
@@ -57,7 +57,7 @@ pub struct BatchPlan {
 /// Where one partition's sub-batch is in a plan's buffer, and what it contains.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct SubBatchMeta {
-    pub partition: RaftGroupId,
+    pub group: RaftGroupId,
     at: Range<u32>,
     pub has_id: bool,
     pub has_events: bool,
@@ -84,7 +84,7 @@ pub(crate) struct Split {
 
 /// The offset commit for one stream partition, with the bytes that its two [`BatchPart`]s borrow.
 struct OffsetCommitParts {
-    partition: RaftGroupId,
+    group: RaftGroupId,
     key: Bytes,
     owner: Bytes,
     partition_commit: PartitionCommit,
@@ -217,7 +217,7 @@ impl BatchPlan {
         let mut sub_batches = Vec::new();
         let mut id_only = |meta: &SubBatchMeta| {
             let header = SubBatchHeader { id: id.filter(|_| meta.has_id), read_limit: None };
-            SubBatchMeta::encode(meta.partition, header, [], &mut sub_batches)
+            SubBatchMeta::encode(meta.group, header, [], &mut sub_batches)
         };
         let (own, home_partition) = (id_only(&self.own), self.home_partition);
         let away = self.away.iter().filter(|meta| meta.has_id).map(id_only).collect();
@@ -239,7 +239,7 @@ impl BatchPlan {
     /// A plan that logs nothing, and asks the partition of this plan's request ID for its outcome.
     /// If there is none, the caller gets `refusal`. Returns `None` if the plan has no ID.
     pub fn refused(&self, refusal: NotAttempted) -> Option<Self> {
-        let id_at = self.away.iter().chain([&self.own]).find(|meta| meta.has_id)?.partition;
+        let id_at = self.away.iter().chain([&self.own]).find(|meta| meta.has_id)?.group;
         Some(Self::outcome_or(refusal, self.id?, id_at, self.home(), self.home_partition))
     }
 
@@ -271,7 +271,7 @@ impl BatchPlan {
         Self {
             sub_batches: sub_batches.into(),
             home_partition,
-            away: smallvec::smallvec![SubBatchMeta { partition: id_at, ..own.clone() }],
+            away: smallvec::smallvec![SubBatchMeta { group: id_at, ..own.clone() }],
             own,
             id: Some(id),
             refusal: Some(refusal.into()),
@@ -320,7 +320,7 @@ impl BatchPlan {
     }
 
     /// Also counts the values that it would now read at its home, whose state this is.
-    pub fn count_own_reads(&mut self, home: &Partition) {
+    pub fn count_own_reads(&mut self, home: &RaftGroupState) {
         // A group's coordinator has limits of its own.
         if self.has_reads && self.read_bytes_max <= limits::READ_BYTES {
             let bytes = home.bytes_to_read(&self.sub_batch(&self.own)).unwrap_or(0);
@@ -330,17 +330,15 @@ impl BatchPlan {
     }
 
     /// A table or stream that it uses, and whose drop is in this partition's log.
-    pub fn first_dropped(&self, partition: &Partition) -> Option<Collection> {
+    pub fn first_dropped(&self, state: &RaftGroupState) -> Option<Collection> {
         let mut all = self.away.iter().chain([&self.own]);
-        all.find_map(|it| partition.dropped_part_of(&self.sub_batch(it)))
+        all.find_map(|it| state.dropped_part_of(&self.sub_batch(it)))
     }
 
     /// A dropped stream of which this batch of a group's coordinator reads or sets a committed offset.
-    pub fn dropped_stream_of_offsets(&self, partition: &Partition) -> Option<StreamId> {
+    pub fn dropped_stream_of_offsets(&self, state: &RaftGroupState) -> Option<StreamId> {
         // Any other batch that writes has a request ID.
-        self.id
-            .is_none()
-            .then(|| partition.dropped_stream_of_offsets(&self.sub_batch(&self.own)))?
+        self.id.is_none().then(|| state.dropped_stream_of_offsets(&self.sub_batch(&self.own)))?
     }
 
     pub fn home_partition(&self) -> PartitionId {
@@ -348,20 +346,20 @@ impl BatchPlan {
     }
 
     pub fn home(&self) -> RaftGroupId {
-        self.own.partition
+        self.own.group
     }
 
     /// Whether the leader of `partition` may be its remote coordinator.
-    pub fn can_be_coordinated_by(&self, partition: RaftGroupId) -> bool {
+    pub fn can_be_coordinated_by(&self, group: RaftGroupId) -> bool {
         self.bytes <= REMOTE_BYTES_MAX
             && !self.has_reads
-            && self.away.iter().any(|away| away.partition == partition)
+            && self.away.iter().any(|away| away.group == group)
             && self.away.iter().all(|away| !away.has_events)
     }
 
     /// The partitions to which the batch would add a row, an event or a stored outcome.
     pub fn adds_to(&self) -> impl Iterator<Item = RaftGroupId> {
-        self.away.iter().chain([&self.own]).filter(|it| it.adds).map(|it| it.partition)
+        self.away.iter().chain([&self.own]).filter(|it| it.adds).map(|it| it.group)
     }
 
     /// Calls `find` for each stream that the batch would grow in each group, until it finds something.
@@ -370,13 +368,13 @@ impl BatchPlan {
         find: impl Fn(RaftGroupId, StreamId) -> Option<T>,
     ) -> Option<T> {
         self.away.iter().chain([&self.own]).filter(|it| it.adds).find_map(|meta| {
-            self.sub_batch(meta).grown_streams().find_map(|it| find(meta.partition, it))
+            self.sub_batch(meta).grown_streams().find_map(|it| find(meta.group, it))
         })
     }
 
     /// The partition that stores the batch's outcome, if it has a request ID.
-    pub fn id_partition(&self) -> Option<RaftGroupId> {
-        self.away.iter().chain([&self.own]).find(|it| it.has_id).map(|it| it.partition)
+    pub fn id_group(&self) -> Option<RaftGroupId> {
+        self.away.iter().chain([&self.own]).find(|it| it.has_id).map(|it| it.group)
     }
 
     pub fn id(&self) -> Option<&RequestIdPart> {
@@ -396,21 +394,21 @@ impl Split {
     /// Encodes one sub-batch for each partition into `sub_batches`.
     pub fn encode(self, parts: &mut Parts, mut sub_batches: Vec<u8>) -> BatchPlan {
         let Self { home, home_partition, id_at, header, adds, bytes } = self;
-        let mut partitions = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
-        partitions.extend(id_at.into_iter().chain([home]));
-        partitions.sort_unstable();
-        partitions.dedup();
+        let mut groups = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
+        groups.extend(id_at.into_iter().chain([home]));
+        groups.sort_unstable();
+        groups.dedup();
         // The sort is stable, because a sub-batch's parts must keep the batch's order.
         parts.sort_by_key(|(at, _)| *at);
         let (mut remaining, mut own, mut away) = (&parts[..], None, SmallVec::new());
-        for partition in partitions {
+        for group in groups {
             let parts;
             (parts, remaining) =
-                remaining.split_at(remaining.partition_point(|(at, _)| *at == partition));
-            let id = header.id.filter(|_| id_at == Some(partition));
+                remaining.split_at(remaining.partition_point(|(at, _)| *at == group));
+            let id = header.id.filter(|_| id_at == Some(group));
             let (header, parts) = (SubBatchHeader { id, ..header }, parts.iter().map(|it| &it.1));
-            let meta = SubBatchMeta::encode_with(partition, header, parts, adds, &mut sub_batches);
-            if partition == home {
+            let meta = SubBatchMeta::encode_with(group, header, parts, adds, &mut sub_batches);
+            if group == home {
                 own = Some(meta);
             } else {
                 away.push(meta);
@@ -432,16 +430,16 @@ impl Split {
 
 impl SubBatchMeta {
     fn encode<'a>(
-        partition: RaftGroupId,
+        group: RaftGroupId,
         header: SubBatchHeader,
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         sub_batches: &mut Vec<u8>,
     ) -> Self {
-        Self::encode_with(partition, header, parts, AddLocking::Shared, sub_batches)
+        Self::encode_with(group, header, parts, AddLocking::Shared, sub_batches)
     }
 
     fn encode_with<'a>(
-        partition: RaftGroupId,
+        group: RaftGroupId,
         header: SubBatchHeader,
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         locking: AddLocking,
@@ -452,7 +450,7 @@ impl SubBatchMeta {
         let (has_id, has_events, adds) =
             (header.id.is_some(), has(BatchPart::is_event), has(BatchPart::adds));
         let at = header.encode(parts, locking, sub_batches);
-        Self { partition, at: at.start as u32..at.end as u32, has_id, has_events, adds }
+        Self { group, at: at.start as u32..at.end as u32, has_id, has_events, adds }
     }
 }
 
@@ -461,12 +459,12 @@ impl OffsetCommitParts {
         let mut all = Vec::new();
         for commit in &batch.offset_commits {
             let stream = catalog.stream(&commit.stream)?;
-            let partition = catalog.layout().group_of(catalog.partition_of_group(&commit.group));
+            let group = catalog.layout().group_of(catalog.partition_of_group(&commit.group));
             for &partition_commit in &commit.partitions {
-                catalog.raft_partition(stream, partition_commit.partition)?;
+                catalog.cluster_partition(stream, partition_commit.partition)?;
                 let key = GroupTable::key(&commit.group, stream.id, partition_commit.partition);
                 let owner = GroupTable::owner(&commit.member, partition_commit.generation);
-                all.push(Self { partition, key, owner, partition_commit });
+                all.push(Self { group, key, owner, partition_commit });
             }
         }
         Ok(all)
@@ -480,7 +478,7 @@ impl OffsetCommitParts {
             self.partition_commit.expected,
             self.partition_commit.offset,
         );
-        parts.extend([owner, partition_commit].map(|part| (self.partition, (number, part))));
+        parts.extend([owner, partition_commit].map(|part| (self.group, (number, part))));
     }
 }
 
@@ -513,10 +511,10 @@ fn locate_parts<'a>(
         Ok((group, KeyRef { table: catalog.table(&key.table)?, bytes }))
     };
     for (number, condition) in (0..).zip(&batch.conditions) {
-        let (partition, part) = match condition {
+        let (group, part) = match condition {
             Condition::Key { key, expect } => {
-                let (partition, row) = locate(key)?;
-                (partition, BatchPart::Expect(row, expect.into()))
+                let (group, row) = locate(key)?;
+                (group, BatchPart::Expect(row, expect.into()))
             }
             Condition::NextOffset { stream, partition, offset } => {
                 let stream = writable_stream(catalog, stream)?;
@@ -524,15 +522,15 @@ fn locate_parts<'a>(
                 (layout.group_of(log.partition), BatchPart::next_offset(log, *offset, layout))
             }
         };
-        parts.push((partition, (number, part)));
+        parts.push((group, (number, part)));
     }
     for (number, key) in (0..).zip(&batch.reads) {
-        let (partition, row) = locate(key)?;
-        parts.push((partition, (number, BatchPart::Read(row))));
+        let (group, row) = locate(key)?;
+        parts.push((group, (number, BatchPart::Read(row))));
     }
     for (number, write) in (0..).zip(&batch.writes) {
-        let (partition, row) = locate(&write.key)?;
-        parts.push((partition, (number, BatchPart::Write(row, (&write.mutation).into()))));
+        let (group, row) = locate(&write.key)?;
+        parts.push((group, (number, BatchPart::Write(row, (&write.mutation).into()))));
     }
     for (number, append) in (0..).zip(&batch.events) {
         let stream = writable_stream(catalog, &append.stream)?;

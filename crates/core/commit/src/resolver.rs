@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, RaftGroupId};
-use kore_partition::{Ack, Attempt, PartResults, PartitionCommand, TxnRecord, Unordered, rare};
+use kore_partition::{Ack, Attempt, PartResults, RaftGroupCommand, TxnRecord, Unordered, rare};
 use smallvec::SmallVec;
 
 use crate::message::ResendTimer;
@@ -55,11 +55,11 @@ struct Round {
 impl Resolver {
     /// Starts the next round for the attempt, if it has a record.
     pub fn start<C>(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
-        let Some(record) = cx.partition.record(attempt) else { return };
+        let Some(record) = cx.state.record(attempt) else { return };
         let round = Round::new(record, cx.now);
         if round.unacknowledged.is_empty() {
             // The only events that await offsets are those that a transaction has staged at home.
-            return cx.propose(PartitionCommand::Complete { attempt, offsets: Default::default() });
+            return cx.propose(RaftGroupCommand::Complete { attempt, offsets: Default::default() });
         }
         round.send(attempt, record, false, cx);
         self.rounds.insert(attempt, round);
@@ -85,8 +85,7 @@ impl Resolver {
         cx: &mut TxnContext<C>,
     ) {
         let Some(round) = self.rounds.get_mut(&attempt) else { return };
-        let Some(index) = round.unacknowledged.iter().position(|&partition| partition == from)
-        else {
+        let Some(index) = round.unacknowledged.iter().position(|&group| group == from) else {
             return;
         };
         match (&mut round.offsets, ack) {
@@ -98,7 +97,7 @@ impl Resolver {
         if round.unacknowledged.is_empty() {
             match self.rounds.remove(&attempt).and_then(|round| round.offsets) {
                 Some(offsets) => {
-                    cx.propose(PartitionCommand::Complete { attempt, offsets: *offsets })
+                    cx.propose(RaftGroupCommand::Complete { attempt, offsets: *offsets })
                 }
                 None => self.finished.push(attempt),
             }
@@ -129,8 +128,8 @@ impl Resolver {
                 by_home.entry(attempt.home).or_default().push(attempt);
             }
             for (home, attempts) in by_home {
-                if home == cx.partition.id() {
-                    cx.propose(PartitionCommand::Forget(attempts));
+                if home == cx.state.id() {
+                    cx.propose(RaftGroupCommand::Forget(attempts));
                 } else {
                     cx.send(home, Message::AllResolved(attempts));
                 }
@@ -140,7 +139,7 @@ impl Resolver {
 
     fn take_over_remote_records<C>(&mut self, cx: &mut TxnContext<C>) {
         let earlier = take(&mut self.remote);
-        self.remote.extend(cx.partition.recorded_in_any_order().filter(|it| it.is_remote()));
+        self.remote.extend(cx.state.recorded_in_any_order().filter(|it| it.is_remote()));
         let is_abandoned = |it: &Attempt| earlier.contains(it) && !self.rounds.contains_key(it);
         let mut abandoned: Vec<_> = self.remote.iter().copied().filter(is_abandoned).collect();
         abandoned.sort_unstable();
@@ -163,7 +162,7 @@ impl Resolver {
         due.sort_unstable();
         for attempt in due {
             let round = &self.rounds[&attempt];
-            if let Some(record) = round.copy.as_ref().or(cx.partition.record(attempt)) {
+            if let Some(record) = round.copy.as_ref().or(cx.state.record(attempt)) {
                 round.send(attempt, record, is_resend, cx);
             } else {
                 assert!(attempt.is_remote(), "only another resolver can delete a record early");
@@ -178,7 +177,7 @@ impl Round {
         let is_awaiting_offsets = record.is_awaiting_offsets();
         let concerned = record.participants.iter().filter(|p| p.has_events || !is_awaiting_offsets);
         Self {
-            unacknowledged: concerned.map(|participant| participant.partition).collect(),
+            unacknowledged: concerned.map(|participant| participant.group).collect(),
             offsets: is_awaiting_offsets.then(Box::default),
             resend_timer: ResendTimer::new(now),
             copy: None,
@@ -193,7 +192,7 @@ impl Round {
         cx: &mut TxnContext<C>,
     ) {
         for participant in &record.participants {
-            let (to, position) = (participant.partition, participant.position);
+            let (to, position) = (participant.group, participant.position);
             if self.unacknowledged.contains(&to) {
                 let (decision, committed) = (record.decision(to, position), record.committed);
                 let message =

@@ -92,7 +92,7 @@ fn locate<'a>(
         TransactionPart::Delete => BatchPart::Write(row, ChangeRef::Delete),
         &TransactionPart::Publish(Publication { ref stream, stream_id, partition, rows }) => {
             let info = writable_stream(catalog, stream)?;
-            let holder = catalog.raft_partition(info, partition)?;
+            let holder = catalog.cluster_partition(info, partition)?;
             if info.id != stream_id || holder != catalog.partition_of_key(&key.routing_key) {
                 return Err(Invalid::UnknownStream(stream.clone()));
             }

@@ -152,7 +152,8 @@ pub enum MetadataChange {
     },
     /// Records that a replica has proved a batch to be torn. Only the control group's leader proposes it.
     RecordTear {
-        partition: RaftGroupId,
+        #[serde(rename = "partition")]
+        group: RaftGroupId,
         tear: u64,
     },
     /// An operator has dealt with the torn batches.
@@ -244,7 +245,7 @@ impl ClusterMap {
             MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
             MetadataChange::DeclareLost(nodes) => self.declare_lost(&nodes)?,
             MetadataChange::ReportKey { node, key } => self.report_key(node, key),
-            MetadataChange::RecordTear { partition, tear } => self.tears.record(partition, tear),
+            MetadataChange::RecordTear { group, tear } => self.tears.record(group, tear),
             MetadataChange::Standby(change) => self.standby.apply(&change),
             MetadataChange::ClearTears => self.tears.clear(),
             MetadataChange::EnableTier(id) => self.tier = self.tier.or(Some(id)),

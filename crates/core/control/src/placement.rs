@@ -123,7 +123,7 @@ impl ClusterMap {
     fn placement_after(&mut self, group: GroupId, moves: u32) -> Option<&mut Placement> {
         let placement = match group {
             GroupId::Control => &mut self.control,
-            GroupId::Data(partition) => self.placements.get_mut(partition.0 as usize)?,
+            GroupId::Data(raft_group) => self.placements.get_mut(raft_group.0 as usize)?,
         };
         (placement.moves == moves).then_some(placement)
     }

@@ -26,7 +26,7 @@ impl QuotaShares {
         let share = |stream: &StreamInfo| {
             let quota = map.catalog.quota(stream.id)?;
             let held = (0..stream.partitions)
-                .filter_map(|it| map.catalog.raft_partition(stream, StreamPartition(it)).ok())
+                .filter_map(|it| map.catalog.cluster_partition(stream, StreamPartition(it)).ok())
                 .filter_map(|it| map.placement(map.group_of(it)))
                 .filter(|it| it.is_held_by(node))
                 .count();

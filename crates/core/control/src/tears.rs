@@ -21,19 +21,19 @@ pub struct Tears {
 }
 
 impl Tears {
-    pub fn is_torn(&self, partition: RaftGroupId) -> bool {
-        self.uncleared.contains(&partition)
+    pub fn is_torn(&self, group: RaftGroupId) -> bool {
+        self.uncleared.contains(&group)
     }
 
-    pub fn knows(&self, partition: RaftGroupId, tear: u64) -> bool {
-        self.known.contains(&(partition, tear))
+    pub fn knows(&self, group: RaftGroupId, tear: u64) -> bool {
+        self.known.contains(&(group, tear))
     }
 
-    pub(crate) fn record(&mut self, partition: RaftGroupId, tear: u64) {
-        if !self.knows(partition, tear) {
-            self.known.push_front((partition, tear));
+    pub(crate) fn record(&mut self, group: RaftGroupId, tear: u64) {
+        if !self.knows(group, tear) {
+            self.known.push_front((group, tear));
             self.known.truncate(KNOWN_MAX);
-            self.uncleared.insert(partition);
+            self.uncleared.insert(group);
         }
     }
 

@@ -259,8 +259,8 @@ fn a_repair_gives_no_node_more_than_it_has_room_for() {
             for _ in 0..200 {
                 let size = Footprint { memory: 10, disk: 10 };
                 let capacity = |(&node, replicas): (&NodeId, &BTreeMap<GroupId, _>)| {
-                    let partitions = replicas.keys().filter(|it| it.data_group().is_some());
-                    let replicas: BTreeMap<_, _> = partitions.map(|&it| (it, size)).collect();
+                    let groups = replicas.keys().filter(|it| it.data_group().is_some());
+                    let replicas: BTreeMap<_, _> = groups.map(|&it| (it, size)).collect();
                     let bytes = 60 + 10 * replicas.len() as u64;
                     let used = Footprint { memory: bytes, disk: bytes };
                     (node, NodeCapacity { limit, used, replicas })

@@ -82,7 +82,7 @@ impl GroupContext<'_> {
         stream_partition: &StreamPartitionRef,
     ) -> Result<StreamPartitionId, Invalid> {
         let stream = *self.map.catalog.stream(&stream_partition.stream)?;
-        self.map.catalog.raft_partition(&stream, stream_partition.partition)?;
+        self.map.catalog.cluster_partition(&stream, stream_partition.partition)?;
         self.track(&stream_partition.stream, stream_partition.partition)?;
         Ok((stream.id, stream_partition.partition))
     }

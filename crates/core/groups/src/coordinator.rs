@@ -12,7 +12,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::footprint::{self, Growth};
 use crate::pacing::RowsInFlight;
-use crate::partition_coordinator::{CoordinatorContext, Operation, PartitionCoordinator, Unloaded};
+use crate::raft_group_coordinator::{
+    CoordinatorContext, Operation, RaftGroupCoordinator, Unloaded,
+};
 use crate::{CoordinatorView, Effect, GroupBatchTag, GroupCaller, Input, limits};
 
 /// A group may gain this many partitions however many rows are in flight. The limit on all groups' memory
@@ -22,15 +24,15 @@ const FEW_PARTITIONS: usize = 512;
 /// One node's group coordinator. It is a pure state machine: see [`Input`] and [`Effect`].
 #[derive(Debug)]
 pub struct GroupCoordinator {
-    partitions: LoadedPartitions,
+    partitions: LoadedRaftGroups,
     rng: ChaCha8Rng,
     in_flight: RowsInFlight,
 }
 
 /// The partitions whose groups are loaded, or are being loaded.
 #[derive(Debug, Default)]
-struct LoadedPartitions {
-    loaded: BTreeMap<RaftGroupId, PartitionCoordinator>,
+struct LoadedRaftGroups {
+    loaded: BTreeMap<RaftGroupId, RaftGroupCoordinator>,
     last_incarnation: u64,
     /// The limit on the memory of all the groups together.
     bytes_max: Option<usize>,
@@ -39,7 +41,7 @@ struct LoadedPartitions {
 impl GroupCoordinator {
     pub fn new(seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self { partitions: LoadedPartitions::default(), rng, in_flight: RowsInFlight::default() }
+        Self { partitions: LoadedRaftGroups::default(), rng, in_flight: RowsInFlight::default() }
     }
 
     /// Limits the groups' memory. A member that would take them beyond it is refused as busy.
@@ -61,11 +63,11 @@ impl GroupCoordinator {
         match input {
             Input::Request { caller, group, request, user } => match limits::check_group(&group) {
                 Ok(()) => {
-                    let partition =
+                    let raft_group =
                         view.map.layout().group_of(view.map.catalog.partition_of_group(&group));
                     partitions.serve(
                         view,
-                        partition,
+                        raft_group,
                         caller,
                         Operation::Request(group, request.into(), user),
                         cx,
@@ -73,34 +75,34 @@ impl GroupCoordinator {
                 }
                 Err(error) => cx.effects.push(Effect::Reply(caller, Err(error))),
             },
-            Input::List { caller, partition } => {
-                partitions.serve(view, partition, caller, Operation::List, cx);
+            Input::List { caller, raft_group } => {
+                partitions.serve(view, raft_group, caller, Operation::List, cx);
             }
             Input::BatchDone(
-                GroupBatchTag { partition, incarnation, purpose, bytes, .. },
+                GroupBatchTag { raft_group, incarnation, purpose, bytes, .. },
                 response,
             ) => {
                 cx.in_flight.end(bytes);
                 let coordinator = partitions
                     .loaded
-                    .get_mut(&partition)
+                    .get_mut(&raft_group)
                     .filter(|it| it.incarnation == incarnation);
                 if let Some(Err(unloaded)) =
                     coordinator.map(|it| it.on_batch_done(purpose, response, cx))
                 {
-                    partitions.unload(partition, unloaded, cx);
+                    partitions.unload(raft_group, unloaded, cx);
                 }
             }
             Input::CaughtUp(group) => {
-                let partition =
+                let raft_group =
                     view.map.layout().group_of(view.map.catalog.partition_of_group(&group.name));
-                if let Some(coordinator) = partitions.loaded.get_mut(&partition) {
+                if let Some(coordinator) = partitions.loaded.get_mut(&raft_group) {
                     coordinator.on_caught_up(&group, cx);
                 }
             }
             Input::Tick => {
-                for partition in partitions.loaded.keys().copied().collect::<Vec<_>>() {
-                    _ = partitions.check_leadership(view, partition, cx);
+                for raft_group in partitions.loaded.keys().copied().collect::<Vec<_>>() {
+                    _ = partitions.check_leadership(view, raft_group, cx);
                 }
                 let room = &mut cx.in_flight.room_for_tick();
                 partitions
@@ -112,33 +114,33 @@ impl GroupCoordinator {
     }
 }
 
-impl LoadedPartitions {
+impl LoadedRaftGroups {
     fn serve(
         &mut self,
         view: &CoordinatorView,
-        partition: RaftGroupId,
+        raft_group: RaftGroupId,
         caller: GroupCaller,
         operation: Operation,
         cx: &mut CoordinatorContext,
     ) {
-        let term = match self.check_leadership(view, partition, cx) {
+        let term = match self.check_leadership(view, raft_group, cx) {
             Ok(term) => term,
             Err(reason) => return cx.effects.push(Effect::Reply(caller, Err(reason.into()))),
         };
-        self.loaded.entry(partition).or_insert_with(|| {
+        self.loaded.entry(raft_group).or_insert_with(|| {
             self.last_incarnation += 1;
             let home = match &operation {
                 Operation::Request(group, ..) => cx.map.catalog.partition_of_group(group),
-                Operation::List => partition.first_partition(),
+                Operation::List => raft_group.first_partition(),
             };
-            PartitionCoordinator::load(partition, home, term, self.last_incarnation, cx)
+            RaftGroupCoordinator::load(raft_group, home, term, self.last_incarnation, cx)
         });
         if let Operation::Request(group, request, user) = &operation
-            && let Err(refusal) = self.admit(view, partition, group, request, user.as_ref(), cx)
+            && let Err(refusal) = self.admit(view, raft_group, group, request, user.as_ref(), cx)
         {
             return cx.effects.push(Effect::Reply(caller, Err(refusal)));
         }
-        self.loaded.get_mut(&partition).expect("it is loaded").serve(caller, operation, cx);
+        self.loaded.get_mut(&raft_group).expect("it is loaded").serve(caller, operation, cx);
     }
 
     /// Checks that there is room for what the request asks. It notes in `cx` whether the group's new
@@ -146,18 +148,19 @@ impl LoadedPartitions {
     fn admit(
         &self,
         view: &CoordinatorView,
-        partition: RaftGroupId,
+        raft_group: RaftGroupId,
         name: &Name,
         request: &GroupRequest,
         user: Option<&Name>,
         cx: &mut CoordinatorContext,
     ) -> Result<(), GroupError> {
-        let coordinator = &self.loaded[&partition];
+        let coordinator = &self.loaded[&raft_group];
         let (group, is_full) = (coordinator.group(name), cx.in_flight.is_full());
         let must_wait =
             |partitions| partitions > FEW_PARTITIONS && (is_full || coordinator.is_refusing());
         let take_room = |growth: Growth| {
-            if must_wait(growth.partitions) || !self.has_room(partition, name, growth.bytes(), user)
+            if must_wait(growth.partitions)
+                || !self.has_room(raft_group, name, growth.bytes(), user)
             {
                 return Err(limits::BUSY);
             } else if growth.partitions + growth.name_bytes > 0 {
@@ -183,12 +186,12 @@ impl LoadedPartitions {
 
     fn has_room(
         &self,
-        partition: RaftGroupId,
+        raft_group: RaftGroupId,
         name: &Name,
         growth: usize,
         user: Option<&Name>,
     ) -> bool {
-        let coordinator = self.loaded.get(&partition);
+        let coordinator = self.loaded.get(&raft_group);
         let group = coordinator.and_then(|coordinator| coordinator.group(name));
         let Some(bytes_max) = self.bytes_max.filter(|_| growth > 0) else { return true };
         let bytes_of = |user| growth + self.loaded.values().map(|it| it.bytes(user)).sum::<usize>();
@@ -205,18 +208,18 @@ impl LoadedPartitions {
     fn check_leadership(
         &mut self,
         view: &CoordinatorView,
-        partition: RaftGroupId,
+        raft_group: RaftGroupId,
         cx: &mut CoordinatorContext,
     ) -> Result<Term, NotAttempted> {
-        let led = (view.term_led)(partition);
-        if self.loaded.get(&partition).is_some_and(|coordinator| Ok(coordinator.term) != led) {
-            let reason = led.clone().err().unwrap_or(NotAttempted::unavailable(partition));
-            self.unload(partition, Unloaded(reason), cx);
+        let led = (view.term_led)(raft_group);
+        if self.loaded.get(&raft_group).is_some_and(|coordinator| Ok(coordinator.term) != led) {
+            let reason = led.clone().err().unwrap_or(NotAttempted::unavailable(raft_group));
+            self.unload(raft_group, Unloaded(reason), cx);
         }
         led
     }
 
-    fn unload(&mut self, partition: RaftGroupId, reason: Unloaded, cx: &mut CoordinatorContext) {
-        self.loaded.remove(&partition).expect("it is loaded").unload(reason, cx.effects);
+    fn unload(&mut self, raft_group: RaftGroupId, reason: Unloaded, cx: &mut CoordinatorContext) {
+        self.loaded.remove(&raft_group).expect("it is loaded").unload(reason, cx.effects);
     }
 }

@@ -54,7 +54,7 @@ pub enum Input {
     /// Asks which groups have their rows on the partition.
     List {
         caller: GroupCaller,
-        partition: RaftGroupId,
+        raft_group: RaftGroupId,
     },
     /// The response to an [`Effect::RunBatch`].
     BatchDone(GroupBatchTag, Response),
@@ -86,7 +86,7 @@ pub struct UnusedGroup {
 /// Identifies one of the coordinator's own batches. The driver hands it back with the response.
 #[derive(Debug)]
 pub struct GroupBatchTag {
-    pub partition: RaftGroupId,
+    pub raft_group: RaftGroupId,
     /// The partition of the consumer group that needs the batch. The batch queues with that partition's
     /// others, so a flood on the rest of the Raft group does not keep it out.
     pub home: PartitionId,

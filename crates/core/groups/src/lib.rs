@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! GroupCoordinator        one on each node
-//!   PartitionCoordinator  one for each partition that the node leads, for one term
+//!   RaftGroupCoordinator  one for each partition that the node leads, for one term
 //!     GroupStore          one for each group: saves its changes, and holds replies until then
 //!       Group             its metadata, and its members: native, classic or incremental
 //! ```
@@ -30,7 +30,7 @@ mod io;
 mod limits;
 mod native;
 mod pacing;
-mod partition_coordinator;
+mod raft_group_coordinator;
 mod reslot;
 mod store;
 mod stream_threads;

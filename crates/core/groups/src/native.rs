@@ -274,7 +274,7 @@ impl NativeMembers {
         heartbeat.instance.as_deref().map(limits::check_instance).transpose()?;
         let mut partitions = BTreeSet::new();
         for &partition in &heartbeat.subscription.partitions {
-            cx.map.catalog.raft_partition(stream, partition)?;
+            cx.map.catalog.cluster_partition(stream, partition)?;
             partitions.insert(partition);
         }
         if partitions.is_empty() {

@@ -98,7 +98,7 @@ impl Rig {
     fn finish_batch(&mut self) {
         let (tag, batch) = self.running.pop().unwrap();
         let row = |value: &Bytes| Row { value: value.clone(), version: Version(1), expires: None };
-        let rows = self.rows.entry(tag.partition).or_default();
+        let rows = self.rows.entry(tag.raft_group).or_default();
         let fails = |it: &Condition| matches!(it, Condition::Key { key, expect: Expect::Absent } if rows.contains_key(key));
         if let Some(at) = batch.conditions.iter().position(fails) {
             let found = FoundState::Present { version: Version(1), value: None };
@@ -138,8 +138,8 @@ impl Rig {
     /// Starts a new coordinator, and has it load every partition.
     fn fail_over(&mut self) {
         self.coordinator = GroupCoordinator::new(0).with_bytes_max(BYTES_MAX);
-        for partition in self.map.layout().groups() {
-            self.step(Input::List { caller: GroupCaller(0), partition });
+        for raft_group in self.map.layout().groups() {
+            self.step(Input::List { caller: GroupCaller(0), raft_group });
             self.finish_batches();
         }
     }
@@ -322,7 +322,7 @@ fn a_start_does_not_replace_an_offset_that_commits_after_its_row_was_read() {
     let (partition, key) = loop {
         let (tag, batch) = rig.running.last().unwrap();
         match batch.writes.iter().find(|it| is_start(&it.key)) {
-            Some(write) => break (tag.partition, write.key.clone()),
+            Some(write) => break (tag.raft_group, write.key.clone()),
             None => rig.finish_batch(),
         }
     };

@@ -158,11 +158,11 @@ impl Catalog {
         stream: &StreamInfo,
         partition: StreamPartition,
     ) -> Result<EventLogId, Invalid> {
-        Ok(EventLogId { stream: stream.id, partition: self.raft_partition(stream, partition)? })
+        Ok(EventLogId { stream: stream.id, partition: self.cluster_partition(stream, partition)? })
     }
 
     /// Returns the cluster's partition that holds this stream partition.
-    pub fn raft_partition(
+    pub fn cluster_partition(
         &self,
         stream: &StreamInfo,
         partition: StreamPartition,

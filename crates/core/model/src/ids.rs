@@ -51,7 +51,7 @@ number! {
 
 number! {
     /// A partition of a stream, in the stream's own numbering from 0.
-    /// [`crate::Catalog::raft_partition`] maps it to a [`PartitionId`].
+    /// [`crate::Catalog::cluster_partition`] maps it to a [`PartitionId`].
     StreamPartition(u32)
 }
 

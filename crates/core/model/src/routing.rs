@@ -106,10 +106,10 @@ impl Catalog {
         }
         if let Some(append) = batch.events.first() {
             let stream = self.stream(&append.stream)?;
-            return self.raft_partition(stream, stream.partition_of(append));
+            return self.cluster_partition(stream, stream.partition_of(append));
         }
         if let Some(append) = &batch.bundle {
-            return self.raft_partition(self.stream(&append.stream)?, append.partition);
+            return self.cluster_partition(self.stream(&append.stream)?, append.partition);
         }
         if let Some(key) = batch.writes.first().map(|write| &write.key).or(batch.reads.first()) {
             return Ok(self.partition_of_row(key));
@@ -120,7 +120,7 @@ impl Catalog {
         match batch.conditions.first() {
             Some(Condition::Key { key, .. }) => Ok(self.partition_of_row(key)),
             Some(Condition::NextOffset { stream, partition, .. }) => {
-                self.raft_partition(self.stream(stream)?, *partition)
+                self.cluster_partition(self.stream(stream)?, *partition)
             }
             None => Err(Invalid::Malformed("the batch is empty".into())),
         }
@@ -128,7 +128,7 @@ impl Catalog {
 
     /// Checks that each partition that the batch names exists. Routing looks only at the first.
     pub fn check_partitions(&self, batch: &Batch) -> Result<(), Invalid> {
-        let check = |stream, partition| self.raft_partition(self.stream(stream)?, partition);
+        let check = |stream, partition| self.cluster_partition(self.stream(stream)?, partition);
         for append in &batch.events {
             append.partition.map(|it| check(&append.stream, it)).transpose()?;
         }
@@ -158,7 +158,7 @@ impl Catalog {
             Request::Transaction(step) => self.route_transaction(&step.request),
             Request::Snapshot(request) => self.existing(request.group.first_partition()),
             Request::EndOffset { stream, partition } => {
-                self.raft_partition(self.stream(stream)?, *partition)
+                self.cluster_partition(self.stream(stream)?, *partition)
             }
         }
     }

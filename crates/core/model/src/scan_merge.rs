@@ -37,8 +37,8 @@ impl PageMerge {
         let scan_digest = scan.digest();
         let scan = Scan { span: ScanSpan::RaftGroup, ..scan };
         let first = |partition| Scan { partition, limit, detail: ScanDetail::Keys, ..scan.clone() };
-        let partitions = layout.groups().map(|group| group.first_partition());
-        let unfinished = partitions.map(|it| (it, first(it))).collect();
+        let groups = layout.groups().map(|group| group.first_partition());
+        let unfinished = groups.map(|it| (it, first(it))).collect();
         let page = ScanPage { is_done: true, is_merged: true, scan_digest, ..ScanPage::default() };
         Self { scan, unfinished, rows: Vec::new(), is_full: false, page, ends: None }
     }

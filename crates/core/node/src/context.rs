@@ -255,7 +255,7 @@ impl Context<'_> {
         }
         // A batch that adds nothing, such as a delete, is always let through.
         plan.adds_to().next()?;
-        let near = plan.adds_to().find_map(|partition| self.limiting_node(partition.into()));
+        let near = plan.adds_to().find_map(|group| self.limiting_node(group.into()));
         let near = near.map(|(node, resource)| NotAttempted::NearLimit { node, resource });
         near.or(self.state.limits.is_disk_full.then_some(NotAttempted::DiskFull))
     }
@@ -391,8 +391,9 @@ impl Context<'_> {
             return Some((node, Resource::Disk));
         }
         let is_full = |node: &NodeId| {
-            let full = self.state.limits.near_limit.get(node).map(|it| &it.full_partitions);
-            full.zip(group.data_group()).is_some_and(|(full, partition)| full.contains(&partition))
+            let full = self.state.limits.near_limit.get(node).map(|it| &it.full_groups);
+            full.zip(group.data_group())
+                .is_some_and(|(full, raft_group)| full.contains(&raft_group))
         };
         if let Some(node) = self.holders(group).find(|it| is_short(it) && is_full(it)) {
             return Some((node, Resource::Disk));
@@ -416,9 +417,9 @@ impl Context<'_> {
 impl Interval {
     /// A timer whose phase depends on the partition, so that the periodic work of many partitions
     /// does not fall in one long iteration.
-    pub fn staggered(partition: RaftGroupId, now: Instant, period: Duration) -> Self {
+    pub fn staggered(group: RaftGroupId, now: Instant, period: Duration) -> Self {
         let ticks = (period.as_micros() / TICK.as_micros()) as u32;
-        Self { next: now + TICK * (partition.0 % ticks) }
+        Self { next: now + TICK * (group.0 % ticks) }
     }
 
     pub fn is_due(&mut self, now: Instant, period: Duration) -> bool {

@@ -109,20 +109,20 @@ pub enum Input {
     /// then old, and is checkpointed or written again from memory.
     LogGrew { bytes: u64, end: WalPosition },
     /// The partition's [`CheckpointTask::Reserve`] or [`CheckpointTask::Write`] is done.
-    CheckpointWritten { partition: RaftGroupId },
+    CheckpointWritten { group: RaftGroupId },
     /// Answers either of those instead, if the disk has no room for the new file. What there was of
     /// it has been deleted, and the old file is as it was.
-    CheckpointRefused { partition: RaftGroupId },
+    CheckpointRefused { group: RaftGroupId },
     /// Answers a [`CheckpointTask::Read`]. `None` if that file is gone or damaged.
     CheckpointRead {
-        partition: RaftGroupId,
+        group: RaftGroupId,
         to: NodeId,
         from: Option<CheckpointCursor>,
         chunk: Option<SnapshotChunk>,
     },
     /// The partition's checkpoint file has been found damaged. If a write found the damage, this
     /// comes before that write's [`Input::CheckpointWritten`].
-    CheckpointLost { partition: RaftGroupId },
+    CheckpointLost { group: RaftGroupId },
     /// Tells every worker that the disk has filled up, or has room again.
     DiskFull(bool),
     /// Tells every worker that the data directory has reached its limit, or is below it again.
@@ -191,7 +191,7 @@ pub enum Input {
 
 impl Input {
     /// The partition whose shard must handle this input, if it is for one partition.
-    pub(crate) fn partition(&self) -> Option<RaftGroupId> {
+    pub(crate) fn data_group(&self) -> Option<RaftGroupId> {
         match *self {
             Self::Job { ref job, .. } => job.group().data_group(),
             Self::Peer { ref envelope, .. } => envelope.group().data_group(),
@@ -199,10 +199,10 @@ impl Input {
                 group.data_group()
             }
             Self::Tier { group, .. } => Some(group),
-            Self::CheckpointWritten { partition }
-            | Self::CheckpointRefused { partition }
-            | Self::CheckpointRead { partition, .. }
-            | Self::CheckpointLost { partition } => Some(partition),
+            Self::CheckpointWritten { group: raft_group }
+            | Self::CheckpointRefused { group: raft_group }
+            | Self::CheckpointRead { group: raft_group, .. }
+            | Self::CheckpointLost { group: raft_group } => Some(raft_group),
             _ => None,
         }
     }
@@ -254,7 +254,7 @@ pub enum Effect {
     /// The partition now belongs to the shard `to`, which must get [`Input::MigrateIn`]. This is
     /// never lost, and keeps its order with [`Effect::SendLocal`] and [`Effect::Forward`].
     Migrate {
-        partition: RaftGroupId,
+        group: RaftGroupId,
         to: WorkerId,
         migration: Migration,
     },
@@ -279,7 +279,7 @@ pub enum Effect {
         before: WalPosition,
     },
     /// The size of this shard's largest partition has changed to about this.
-    LargestPartition {
+    LargestRaftGroup {
         bytes: u64,
     },
     /// The disk is full, and a group with no leader asks for our vote. Let the log use the room that is
@@ -301,7 +301,7 @@ pub enum Effect {
     },
     /// Queue a task for the partition's checkpoint file. A partition's tasks run in order.
     Checkpoint {
-        partition: RaftGroupId,
+        group: RaftGroupId,
         task: CheckpointTask,
     },
     /// Apply this to the node's stored events.
@@ -356,7 +356,7 @@ pub enum Effect {
     /// A partition that has no replica here has a new leader, which clients should hear of. These
     /// may come out of order, or not at all.
     LeaderElsewhere {
-        partition: RaftGroupId,
+        group: RaftGroupId,
         leader: NodeId,
         term: Term,
     },
@@ -391,9 +391,7 @@ impl Effect {
     pub(crate) fn discard(group: RaftGroupId, layout: Layout) -> impl Iterator<Item = Self> {
         let events =
             layout.partitions_of(group).map(|partition| EventsChange::Discard { partition });
-        events
-            .map(Self::Events)
-            .chain([Self::Checkpoint { partition: group, task: CheckpointTask::Remove }])
+        events.map(Self::Events).chain([Self::Checkpoint { group, task: CheckpointTask::Remove }])
     }
 }
 

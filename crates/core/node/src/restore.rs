@@ -9,7 +9,7 @@ use kore_control::{ClusterMap, ClusterVersion, GroupId};
 use kore_model::{
     CutId, EventsChange, Instant, LogEnd, LogIndex, NodeId, RaftGroupId, Term, TimeOrigin,
 };
-use kore_partition::{ApplyOutput, ApplyRole, Partition, RESTORED_INDEX};
+use kore_partition::{ApplyOutput, ApplyRole, RESTORED_INDEX, RaftGroupState};
 use kore_time::SavedClock;
 
 use crate::record::{LogEntry, LogId, TruncationPoint};
@@ -40,7 +40,7 @@ pub fn restored_log(
     for (group, placement) in map.groups().filter(|(_, placement)| placement.is_held_by(node)) {
         let (term, state) = match group {
             GroupId::Control => (Term(1), encode_control_state(RESTORED_INDEX, map)),
-            GroupId::Data(partition) => (term_of(partition), Bytes::new()),
+            GroupId::Data(raft_group) => (term_of(raft_group), Bytes::new()),
         };
         let base = LogId::new(term, RESTORED_INDEX);
         let truncation = TruncationPoint::of_new_log(base, &placement.founders, state);
@@ -63,7 +63,11 @@ pub struct ReplayedEntry {
 }
 
 /// Applies the commands of the state's next entry as a replica would.
-pub fn replay(term: Term, payload: Bytes, state: &mut Partition) -> Result<ReplayedEntry, Corrupt> {
+pub fn replay(
+    term: Term,
+    payload: Bytes,
+    state: &mut RaftGroupState,
+) -> Result<ReplayedEntry, Corrupt> {
     let (index, mut effects, mut point) = (state.index().next().0, Vec::new(), None);
     let entry = LogEntry { term: term.0, index, is_membership: false, payload };
     crate::shard::entry::apply(ApplyRole::Follower, &entry, state, &mut effects, |output, _| {

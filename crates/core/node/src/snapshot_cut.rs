@@ -108,10 +108,10 @@ impl SnapshotCut {
                 self.rest = self.rest.max(*rest);
             }
         }
-        let partitions: Vec<_> = self.round.iter().map(|request| request.group).collect();
+        let groups: Vec<_> = self.round.iter().map(|request| request.group).collect();
         match self.stage {
             Stage::Asking(pause) if self.rest.is_zero() && answers.iter().all(Option::is_some) => {
-                let steps = partitions.into_iter().map(|it| (it, SnapshotStep::Pause(pause)));
+                let steps = groups.into_iter().map(|it| (it, SnapshotStep::Pause(pause)));
                 CutProgress::Next(self.then(Stage::Pausing(pause), steps))
             }
             Stage::Pausing(_) => {
@@ -125,7 +125,7 @@ impl SnapshotCut {
                     Some(takes) => (Stage::Taking, takes),
                     None => (Stage::Resuming, vec![SnapshotStep::Resume; answers.len()]),
                 };
-                CutProgress::Next(self.then(stage, partitions.into_iter().zip(steps)))
+                CutProgress::Next(self.then(stage, groups.into_iter().zip(steps)))
             }
             Stage::Taking => {
                 let reports = answers.iter().map(|answer| match answer {
@@ -134,7 +134,7 @@ impl SnapshotCut {
                 });
                 match reports.collect::<Option<Vec<_>>>() {
                     Some(reports) => {
-                        CutProgress::Next(self.then(Stage::Settling, settle(partitions, &reports)))
+                        CutProgress::Next(self.then(Stage::Settling, settle(groups, &reports)))
                     }
                     None => self.end(false),
                 }
@@ -161,15 +161,15 @@ impl SnapshotCut {
 /// Home keeps a batch's record until every participant has applied it. So an intent that was
 /// undecided at the cut, and that no record then named, had not committed.
 fn settle(
-    partitions: Vec<RaftGroupId>,
+    groups: Vec<RaftGroupId>,
     reports: &[&SnapshotReport],
 ) -> Vec<(RaftGroupId, SnapshotStep)> {
     let recorded: BTreeSet<_> = reports.iter().flat_map(|report| &report.committed).collect();
-    let unsettled = partitions.into_iter().zip(reports).filter(|(_, it)| !it.undecided.is_empty());
-    let steps = unsettled.map(|(partition, report)| {
+    let unsettled = groups.into_iter().zip(reports).filter(|(_, it)| !it.undecided.is_empty());
+    let steps = unsettled.map(|(group, report)| {
         let undecided = report.undecided.iter().copied();
-        let committed = undecided.filter(|&it| recorded.contains(&(partition, it))).collect();
-        (partition, SnapshotStep::Settle { committed })
+        let committed = undecided.filter(|&it| recorded.contains(&(group, it))).collect();
+        (group, SnapshotStep::Settle { committed })
     });
     steps.collect()
 }

@@ -49,12 +49,12 @@ impl Worker {
     /// there.
     pub fn load(
         &mut self,
-        partition: RaftGroupId,
+        group: RaftGroupId,
         blocks: impl Iterator<Item = Bytes>,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
         match &mut self.role {
-            Role::Shard(shard) => shard.load(partition, blocks, &self.state, effects),
+            Role::Shard(shard) => shard.load(group, blocks, &self.state, effects),
             Role::System(_) => unreachable!("the system worker has no partitions"),
         }
     }

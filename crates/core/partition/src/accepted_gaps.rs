@@ -10,12 +10,12 @@ use rangemap::RangeSet;
 
 use crate::table::RowRef;
 use crate::tier::encoded;
-use crate::{KeyRef, Partition};
+use crate::{KeyRef, RaftGroupState};
 
 /// No client can name it. Each row's key is an [`EventLogId`].
 pub(crate) const ACCEPTED_GAPS_ID: TableId = TableId((1 << 30) + 66);
 
-impl Partition {
+impl RaftGroupState {
     /// In order, if the stream partition has ever had one.
     pub fn accepted_gaps(&self, log: EventLogId) -> Option<Vec<Range<Offset>>> {
         let row = self.row(KeyRef { table: ACCEPTED_GAPS_ID, bytes: &encoded(&log) })?;
@@ -66,7 +66,8 @@ mod tests {
     #[test]
     fn gaps_merge_end_with_the_stream_and_go_with_it() {
         let log = EventLogId { stream: StreamId(1), partition: PartitionId(0) };
-        let mut state = Partition::new(RaftGroupId(0), Layout::new(1, None), Default::default());
+        let mut state =
+            RaftGroupState::new(RaftGroupId(0), Layout::new(1, None), Default::default());
         (0..10).for_each(|_| _ = state.publish(log, Event::default(), &mut Outputs::new()));
         let range = |start, end| Offset(start)..Offset(end);
         for gap in [range(2, 4), range(4, 6), range(8, 20), range(30, 40)] {

@@ -14,7 +14,7 @@ use kore_model::{EventLogId, StreamId, TableId, Version, unqualify};
 
 use crate::output::Outputs;
 use crate::table::RowRef;
-use crate::{Collection, KeyRef, Partition};
+use crate::{Collection, KeyRef, RaftGroupState};
 
 /// The changes that the current command has made. It is empty between commands.
 #[derive(Clone, Debug, Default, Hash)]
@@ -55,7 +55,7 @@ impl PendingChanges {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Publishes the changes that the current command has made.
     #[inline(never)]
     pub(crate) fn publish_changes(&mut self, out: &mut Outputs) {

@@ -31,7 +31,8 @@ use crate::slab_map::SlabMap;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
 use crate::time::Timeline;
 use crate::{
-    ApplyPosition, Attempt, Collection, CommitTime, EpochStart, Partition, TimeBounds, TxnRecord,
+    ApplyPosition, Attempt, Collection, CommitTime, EpochStart, RaftGroupState, TimeBounds,
+    TxnRecord,
 };
 
 /// A block is closed at this size, so only a large item makes it outgrow its capacity.
@@ -107,7 +108,7 @@ pub(crate) struct CheckpointEnd {
     dropped: BTreeSet<Collection>,
 }
 
-/// The blocks that one call of [`Partition::checkpoint_slice`] produced.
+/// The blocks that one call of [`RaftGroupState::checkpoint_slice`] produced.
 #[derive(Debug, Default)]
 pub struct CheckpointSlice {
     pub blocks: Vec<Vec<u8>>,
@@ -118,7 +119,7 @@ pub struct CheckpointSlice {
 /// Rebuilds a partition from the blocks of its checkpoints.
 #[derive(Debug)]
 pub struct CheckpointLoader {
-    partition: Partition,
+    state: RaftGroupState,
     /// Each checkpoint has all the intents, locks and records. They replace the partition's when
     /// its end is loaded.
     intents: Intents,
@@ -155,7 +156,7 @@ impl CheckpointSlice {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Marks everything as dirty, so that the next checkpoint needs no earlier blocks.
     pub fn start_full_checkpoint(&mut self) {
         self.tables.values_mut().for_each(Table::mark_all_dirty);
@@ -288,7 +289,7 @@ impl Partition {
 impl CheckpointLoader {
     pub fn new(id: RaftGroupId, layout: Layout, id_window: Duration) -> Self {
         Self {
-            partition: Partition::new(id, layout, id_window),
+            state: RaftGroupState::new(id, layout, id_window),
             next_offsets: EndOffsets::new(),
             intents: Intents::default(),
             locks: Locks::default(),
@@ -307,12 +308,12 @@ impl CheckpointLoader {
             let item;
             (item, block) = postcard::take_from_bytes(block)?;
             self.is_complete = matches!(item, Item::End(_));
-            let state = &mut self.partition;
+            let state = &mut self.state;
             match item {
                 Item::Row(table, row) => state.table_mut(table).load(row),
                 Item::Tombstone(table, key) => state.table_mut(table).load_tombstone(key),
                 Item::Expired(table, last) => state.table_mut(table).load_expired(last),
-                Item::RequestId(change) => self.partition.request_ids.load(change),
+                Item::RequestId(change) => self.state.request_ids.load(change),
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
                     return Err(MALFORMED);
                 }
@@ -328,8 +329,8 @@ impl CheckpointLoader {
                 Item::CommitTime(attempt, time) => {
                     self.records.get_mut(&attempt).ok_or(MALFORMED)?.committed = Some(time)
                 }
-                Item::Membership(entry) => self.partition.set_membership(entry),
-                Item::TermHistory(history) => self.partition.set_term_history(history.into()),
+                Item::Membership(entry) => self.state.set_membership(entry),
+                Item::TermHistory(history) => self.state.set_term_history(history.into()),
                 Item::FirstPartitionEpochStarts(starts) => {
                     let start = |(after, offsets)| EpochStart {
                         after,
@@ -337,16 +338,16 @@ impl CheckpointLoader {
                     };
                     state.epoch_starts = starts.into_iter().map(start).collect();
                 }
-                Item::EpochStarts(starts) => self.partition.epoch_starts = starts,
+                Item::EpochStarts(starts) => self.state.epoch_starts = starts,
                 Item::NextOffsets(offsets) => self.next_offsets = offsets,
-                Item::FormerHistory(history) => self.partition.set_former_history(history.into()),
+                Item::FormerHistory(history) => self.state.set_former_history(history.into()),
                 Item::Reservations(all) => self.reservations = all,
-                Item::Timeline(timeline) => self.partition.timeline = Some(timeline),
-                Item::IdsGivenUp(over) => self.partition.request_ids.given_up_over = Some(over),
-                Item::FirstSends(it) => self.partition.request_ids.first_sends = it,
-                Item::EventAging(aging) => self.partition.event_aging = aging,
-                Item::EarlyDates(dates) => self.partition.event_aging.early = dates,
-                Item::Starts(starts) => self.partition.starts = Some(starts),
+                Item::Timeline(timeline) => self.state.timeline = Some(timeline),
+                Item::IdsGivenUp(over) => self.state.request_ids.given_up_over = Some(over),
+                Item::FirstSends(it) => self.state.request_ids.first_sends = it,
+                Item::EventAging(aging) => self.state.event_aging = aging,
+                Item::EarlyDates(dates) => self.state.event_aging.early = dates,
+                Item::Starts(starts) => self.state.starts = Some(starts),
                 Item::Delays(delays) => self.delays = delays,
                 Item::FencePassesReads => self.fence_passes_reads = true,
                 Item::Fenced(promotion) => self.fenced_for.push(promotion),
@@ -358,38 +359,38 @@ impl CheckpointLoader {
 
     /// The log index of the state loaded so far, or `None` in the middle of a checkpoint.
     pub fn index(&self) -> Option<LogIndex> {
-        self.is_complete.then_some(self.partition.index)
+        self.is_complete.then_some(self.state.index)
     }
 
     /// About how much memory the state loaded so far takes.
     pub fn memory_bytes(&self) -> usize {
-        self.partition.memory_bytes()
+        self.state.memory_bytes()
     }
 
     /// Returns the partition, or `None` if the blocks stopped in the middle of a checkpoint.
-    pub fn finish(self) -> Option<Partition> {
-        self.is_complete.then_some(self.partition)
+    pub fn finish(self) -> Option<RaftGroupState> {
+        self.is_complete.then_some(self.state)
     }
 
     fn load_end(&mut self, end: CheckpointEnd) {
-        let partition = &mut self.partition;
-        let mut tables = take(&mut partition.tables);
-        let rows = |id| (id, tables.remove(&id).unwrap_or_else(|| Table::new(partition.layout)));
-        partition.tables = end.tables.into_iter().map(rows).collect();
+        let state = &mut self.state;
+        let mut tables = take(&mut state.tables);
+        let rows = |id| (id, tables.remove(&id).unwrap_or_else(|| Table::new(state.layout)));
+        state.tables = end.tables.into_iter().map(rows).collect();
         if end.index > LogIndex(0) {
-            partition.former_history.clear();
+            state.former_history.clear();
         }
-        (partition.index, partition.term) = (end.index, end.term);
-        (partition.time_bounds, partition.position) = (end.time_bounds, end.position);
-        self.next_offsets.extend(of_first_partition(partition.id, end.next_offsets));
-        (partition.next_offsets, partition.dropped) = (take(&mut self.next_offsets), end.dropped);
-        partition.intents = take(&mut self.intents);
-        partition.locks = take(&mut self.locks);
-        partition.records = take(&mut self.records);
-        partition.reservations = take(&mut self.reservations);
-        partition.delays = take(&mut self.delays);
-        partition.fence_passes_reads = take(&mut self.fence_passes_reads);
-        partition.fenced_for = take(&mut self.fenced_for);
+        (state.index, state.term) = (end.index, end.term);
+        (state.time_bounds, state.position) = (end.time_bounds, end.position);
+        self.next_offsets.extend(of_first_partition(state.id, end.next_offsets));
+        (state.next_offsets, state.dropped) = (take(&mut self.next_offsets), end.dropped);
+        state.intents = take(&mut self.intents);
+        state.locks = take(&mut self.locks);
+        state.records = take(&mut self.records);
+        state.reservations = take(&mut self.reservations);
+        state.delays = take(&mut self.delays);
+        state.fence_passes_reads = take(&mut self.fence_passes_reads);
+        state.fenced_for = take(&mut self.fenced_for);
     }
 }
 

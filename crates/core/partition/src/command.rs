@@ -103,7 +103,7 @@ pub struct ApplyPosition(pub u64);
 /// One command in a partition's log. `S` is an owned [`SubBatch`] in a proposal, and a slice of the
 /// entry when the command is applied.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum PartitionCommand<S = SubBatch> {
+pub enum RaftGroupCommand<S = SubBatch> {
     /// At a participant: lock the sub-batch, evaluate it and vote.
     Prepare { attempt: Attempt, priority: Priority, sub_batch: S },
     /// At home: decide the batch. This is its commit point.

@@ -9,7 +9,7 @@ use kore_model::{AbortReason, Add, WriteResult};
 
 use crate::evaluate::EvalError;
 use crate::locks::{LockMode, LockTarget};
-use crate::{Attempt, KeyRef, Partition, rare};
+use crate::{Attempt, KeyRef, RaftGroupState, rare};
 
 /// What the adds that have voted on a counter, and are not yet applied, may make of it.
 struct PendingAdds {
@@ -27,7 +27,7 @@ pub(crate) fn parse(value: &[u8]) -> Option<i64> {
     str::from_utf8(value).ok()?.parse().ok()
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Evaluates an add that holds its key's lock exclusively, and so knows the sum.
     pub(crate) fn evaluate_exclusive_add(
         &mut self,

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use kore_model::TableId;
 
-use crate::Partition;
+use crate::RaftGroupState;
 
 /// The largest block in each of mimalloc's three sizes of region, and that size. A larger block has
 /// memory of its own.
@@ -112,7 +112,7 @@ impl<'a> DefragmentStep<'a> {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Takes the step over the rows from `from` on. Returns where it ended, unless no row is left.
     pub fn defragment(
         &mut self,

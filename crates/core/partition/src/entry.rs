@@ -12,7 +12,8 @@ use crate::participant::PrepareKind;
 use crate::prefetch::{PREFETCH_MAX, prefetch_bytes};
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    ApplyOutput, Decide, DecideResult, Decision, Partition, PartitionCommand, TimeBounds, epoch,
+    ApplyOutput, Decide, DecideResult, Decision, RaftGroupCommand, RaftGroupState, TimeBounds,
+    epoch,
 };
 
 /// The time bounds have a fixed size, so that they can be filled in last.
@@ -34,12 +35,12 @@ pub enum ApplyRole {
 pub struct EntryBuilder(Vec<u8>);
 
 impl EntryBuilder {
-    pub fn new(first: &PartitionCommand) -> Self {
+    pub fn new(first: &RaftGroupCommand) -> Self {
         Self::with_capacity(first, 0)
     }
 
     /// Like [`Self::new`], for an entry that is expected to reach this size.
-    pub fn with_capacity(first: &PartitionCommand, bytes: usize) -> Self {
+    pub fn with_capacity(first: &RaftGroupCommand, bytes: usize) -> Self {
         let mut builder =
             Self(Vec::with_capacity(bytes.max(TIME_BOUNDS_BYTES + estimated_bytes(first))));
         builder.0.extend([0; TIME_BOUNDS_BYTES]);
@@ -47,7 +48,7 @@ impl EntryBuilder {
         builder
     }
 
-    pub fn push(&mut self, command: &PartitionCommand) {
+    pub fn push(&mut self, command: &RaftGroupCommand) {
         self.0.reserve(estimated_bytes(command));
         command.write(&mut self.0);
     }
@@ -68,15 +69,15 @@ impl EntryBuilder {
 pub fn restore_point_in(entry: &[u8]) -> Option<kore_model::RestorePoint> {
     let command = entry.get(TIME_BOUNDS_BYTES..).filter(|it| it.len() <= COMMAND_BYTES)?;
     let mut found = None;
-    PartitionCommand::<&[u8]>::read_then(&mut Reader(command), |it| {
-        if let PartitionCommand::RestorePoint(point) = it {
+    RaftGroupCommand::<&[u8]>::read_then(&mut Reader(command), |it| {
+        if let RaftGroupCommand::RestorePoint(point) = it {
             found = Some(point);
         }
     });
     found
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Applies an entry with no commands, such as the one that a new leader appends.
     pub fn apply_empty(&mut self, term: Term) {
         self.assert_is_loaded();
@@ -126,7 +127,7 @@ impl Partition {
         while !rest.0.is_empty() {
             prefetch_bytes(rest.0.as_ptr(), rest.0.len().min(PREFETCH_MAX * 192));
             while !rest.0.is_empty() && !commands.is_full() {
-                PartitionCommand::read_then(
+                RaftGroupCommand::read_then(
                     &mut rest,
                     #[inline(always)]
                     |it| commands.push(it),
@@ -157,22 +158,22 @@ impl Partition {
     fn apply_command(
         &mut self,
         role: ApplyRole,
-        command: &mut PartitionCommand<&[u8]>,
+        command: &mut RaftGroupCommand<&[u8]>,
         entry: &Bytes,
         out: &mut Outputs,
     ) -> postcard::Result<()> {
         let is_leader = role == ApplyRole::Leader;
-        if let PartitionCommand::TtlResolve { attempt, position, committed, .. } = *command {
+        if let RaftGroupCommand::TtlResolve { attempt, position, committed, .. } = *command {
             self.start_ttls_at(committed, attempt, position);
         }
         match *command {
-            PartitionCommand::Prepare { attempt, priority, sub_batch }
-            | PartitionCommand::TtlPrepare { attempt, priority, sub_batch, .. }
-            | PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
+            RaftGroupCommand::Prepare { attempt, priority, sub_batch }
+            | RaftGroupCommand::TtlPrepare { attempt, priority, sub_batch, .. }
+            | RaftGroupCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
                 let sub_batch = &SubBatchRef::open(sub_batch, entry).ok_or(MALFORMED)?;
                 let (is_unchecked, begins_ttl) = match *command {
-                    PartitionCommand::TtlPrepare { is_checked, .. } => (!is_checked, true),
-                    PartitionCommand::UncheckedPrepare { .. } => (true, false),
+                    RaftGroupCommand::TtlPrepare { is_checked, .. } => (!is_checked, true),
+                    RaftGroupCommand::UncheckedPrepare { .. } => (true, false),
                     _ => (false, false),
                 };
                 let kind = PrepareKind { is_unchecked, begins_ttl };
@@ -181,7 +182,7 @@ impl Partition {
                     out.push(ApplyOutput::Prepared { attempt, vote });
                 }
             }
-            PartitionCommand::Decide(ref mut decide) => {
+            RaftGroupCommand::Decide(ref mut decide) => {
                 let sub_batch = &SubBatchRef::open(decide.sub_batch, entry).ok_or(MALFORMED)?;
                 let result = self.decide(decide, sub_batch, out);
                 if is_leader {
@@ -190,56 +191,56 @@ impl Partition {
                     self.spares.keep_receipt(receipt);
                 }
             }
-            PartitionCommand::Resolve { attempt, position, ref mut decision }
-            | PartitionCommand::TtlResolve { attempt, position, ref mut decision, .. } => {
+            RaftGroupCommand::Resolve { attempt, position, ref mut decision }
+            | RaftGroupCommand::TtlResolve { attempt, position, ref mut decision, .. } => {
                 let ack = self.resolve(attempt, position, replace(decision, Decision::Abort), out);
                 if is_leader && !matches!(out.last(), Some(ApplyOutput::Unfinished(_))) {
                     out.push(ApplyOutput::Resolved { attempt, ack });
                 }
             }
-            PartitionCommand::Forget(ref attempts) => {
+            RaftGroupCommand::Forget(ref attempts) => {
                 for attempt in attempts {
                     self.records.remove(attempt);
                 }
             }
-            _ => self.apply_rare_command(replace(command, PartitionCommand::Sweep), out),
+            _ => self.apply_rare_command(replace(command, RaftGroupCommand::Sweep), out),
         }
         Ok(())
     }
 
     /// Applies any command but those that every batch has.
     #[inline(never)]
-    fn apply_rare_command(&mut self, command: PartitionCommand<&[u8]>, out: &mut Outputs) {
+    fn apply_rare_command(&mut self, command: RaftGroupCommand<&[u8]>, out: &mut Outputs) {
         match command {
-            PartitionCommand::Prepare { .. }
-            | PartitionCommand::UncheckedPrepare { .. }
-            | PartitionCommand::Decide(_)
-            | PartitionCommand::Resolve { .. }
-            | PartitionCommand::TtlPrepare { .. }
-            | PartitionCommand::TtlResolve { .. }
-            | PartitionCommand::Forget(_) => unreachable!("it is applied in place"),
-            PartitionCommand::Complete { attempt, offsets } => {
+            RaftGroupCommand::Prepare { .. }
+            | RaftGroupCommand::UncheckedPrepare { .. }
+            | RaftGroupCommand::Decide(_)
+            | RaftGroupCommand::Resolve { .. }
+            | RaftGroupCommand::TtlPrepare { .. }
+            | RaftGroupCommand::TtlResolve { .. }
+            | RaftGroupCommand::Forget(_) => unreachable!("it is applied in place"),
+            RaftGroupCommand::Complete { attempt, offsets } => {
                 let result = self.complete(attempt, offsets, out);
                 out.extend(result.map(|result| ApplyOutput::Decided { attempt, result }));
             }
-            PartitionCommand::Expire => self.expire_unlocked(),
-            PartitionCommand::Sweep => self.sweep(out),
-            PartitionCommand::Retime(retime) => self.retime(*retime),
-            PartitionCommand::Leap(leap) => {
+            RaftGroupCommand::Expire => self.expire_unlocked(),
+            RaftGroupCommand::Sweep => self.sweep(out),
+            RaftGroupCommand::Retime(retime) => self.retime(*retime),
+            RaftGroupCommand::Leap(leap) => {
                 self.leap(*leap, out);
                 out.push(ApplyOutput::Leapt);
             }
-            PartitionCommand::Confirm(confirm) => self.confirm(confirm, out),
-            PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
-            PartitionCommand::SetReservations(all) => self.set_reservations(all, out),
-            PartitionCommand::Tier(command) => self.apply_tier_command(*command, out),
-            PartitionCommand::RestorePoint(point) => {
+            RaftGroupCommand::Confirm(confirm) => self.confirm(confirm, out),
+            RaftGroupCommand::Drop(collection) => self.drop_collection(collection, out),
+            RaftGroupCommand::SetReservations(all) => self.set_reservations(all, out),
+            RaftGroupCommand::Tier(command) => self.apply_tier_command(*command, out),
+            RaftGroupCommand::RestorePoint(point) => {
                 self.change_fence(point.fence);
                 out.push(ApplyOutput::RestorePoint(point));
             }
-            PartitionCommand::Fence(change) => self.set_fence(change),
-            PartitionCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
-            PartitionCommand::Snapshot(command) => {
+            RaftGroupCommand::Fence(change) => self.set_fence(change),
+            RaftGroupCommand::Cut(id) => out.push(ApplyOutput::Cut(id)),
+            RaftGroupCommand::Snapshot(command) => {
                 self.prepare_for(&command);
                 out.push(ApplyOutput::Snapshot(command));
             }
@@ -247,12 +248,12 @@ impl Partition {
     }
 }
 
-fn estimated_bytes(command: &PartitionCommand) -> usize {
+fn estimated_bytes(command: &RaftGroupCommand) -> usize {
     match command {
-        PartitionCommand::Prepare { sub_batch, .. }
-        | PartitionCommand::TtlPrepare { sub_batch, .. }
-        | PartitionCommand::UncheckedPrepare { sub_batch, .. }
-        | PartitionCommand::Decide(Decide { sub_batch, .. }) => COMMAND_BYTES + sub_batch.len(),
+        RaftGroupCommand::Prepare { sub_batch, .. }
+        | RaftGroupCommand::TtlPrepare { sub_batch, .. }
+        | RaftGroupCommand::UncheckedPrepare { sub_batch, .. }
+        | RaftGroupCommand::Decide(Decide { sub_batch, .. }) => COMMAND_BYTES + sub_batch.len(),
         _ => COMMAND_BYTES,
     }
 }

@@ -7,7 +7,7 @@
 use kore_model::{EndOffsets, LogIndex, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::Partition;
+use crate::RaftGroupState;
 
 /// A group that holds a million elections also enters the next epoch, though it has lost nothing.
 const EPOCH_SHIFT: u32 = 20;
@@ -24,7 +24,7 @@ pub struct EpochStart {
     pub next_offsets: EndOffsets,
 }
 
-impl Partition {
+impl RaftGroupState {
     /// The starts of the latest epochs, oldest first.
     pub fn epoch_starts(&self) -> &[EpochStart] {
         &self.epoch_starts

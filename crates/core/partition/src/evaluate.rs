@@ -1,7 +1,7 @@
 //! Evaluating a sub-batch that holds its locks, and applying one that has committed.
 //!
-//! [`Partition::evaluate`] finds everything that could make a sub-batch fail. As long as the locks
-//! are held, [`Partition::apply_sub_batch`] then cannot fail.
+//! [`RaftGroupState::evaluate`] finds everything that could make a sub-batch fail. As long as the locks
+//! are held, [`RaftGroupState::apply_sub_batch`] then cannot fail.
 
 use bytes::Bytes;
 use derive_more::From;
@@ -22,7 +22,8 @@ use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
 use crate::time::is_of_producers;
 use crate::{
-    Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, Partition, RequestIdPart, rare,
+    Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, RaftGroupState, RequestIdPart,
+    rare,
 };
 
 /// Why a sub-batch cannot be applied.
@@ -38,7 +39,7 @@ pub(crate) enum EvalError {
     InDoubt,
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Checks the sub-batch's conditions, and returns the results of its reads and writes. The only
     /// rows that it changes are expired ones, which it deletes. Its request ID must have no stored duplicate.
     pub(crate) fn evaluate(

@@ -10,7 +10,7 @@ use kore_time::{LEAP_MIN, TimeBasis};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Outputs;
-use crate::{ApplyOutput, Partition};
+use crate::{ApplyOutput, RaftGroupState};
 
 /// Stands for the date of the first unnoted event, if the dates say nothing of the events' ages.
 const UNKNOWN_DATE: Timestamp = Timestamp(0);
@@ -44,7 +44,7 @@ impl EventAging {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     pub fn event_ages(&self) -> &EventAges {
         &self.event_aging.noted
     }

@@ -4,11 +4,11 @@ use kore_model::{EventLogId, EventSizes, Offset, TableId, Version};
 
 use crate::table::RowRef;
 use crate::tier::encoded;
-use crate::{KeyRef, Partition};
+use crate::{KeyRef, RaftGroupState};
 
 pub(crate) const EVENT_SIZES_ID: TableId = TableId((1 << 30) + 65);
 
-impl Partition {
+impl RaftGroupState {
     /// A row of cluster version 7 has one more field at its end, which is not read.
     pub fn logged_sizes(&self, log: EventLogId) -> Option<EventSizes> {
         let row = self.row(KeyRef { table: EVENT_SIZES_ID, bytes: &encoded(&log) })?;

@@ -21,14 +21,14 @@ use crate::staged::is_being_published;
 use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
 use crate::time::{delays_of, has_ended, may_have_expired};
-use crate::{ApplyOutput, BatchPart, KeyRef, Partition, rare};
+use crate::{ApplyOutput, BatchPart, KeyRef, RaftGroupState, rare};
 
 /// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
 /// This affects the replicated state, so all replicas must use the same value.
 const EXPIRED_MAX: usize = 8192;
 
-impl Partition {
-    /// Whether [`crate::PartitionCommand::Sweep`] would do anything at `now`.
+impl RaftGroupState {
+    /// Whether [`crate::RaftGroupCommand::Sweep`] would do anything at `now`.
     pub fn has_expired(&self, now: Timestamp) -> bool {
         self.request_ids.expired(now).is_some() || self.tables_due(now).next().is_some()
     }
@@ -63,7 +63,7 @@ impl Partition {
         out.extend(self.has_expired(now).then_some(ApplyOutput::SweepCutShort));
     }
 
-    /// Applies a [`crate::PartitionCommand::Expire`].
+    /// Applies a [`crate::RaftGroupCommand::Expire`].
     pub(crate) fn expire_unlocked(&mut self) {
         let (now, mut limit) = (self.time_bounds.earliest, EXPIRED_MAX);
         self.request_ids.expire(now, limit);
@@ -153,29 +153,29 @@ mod tests {
     const EXPIRES: Timestamp = Timestamp(1000);
 
     /// A partition whose tables have this many rows each, which all expire together.
-    fn with_rows(counts: &[u64]) -> Partition {
-        let mut partition = Partition::new(RaftGroupId(1), Layout::new(512, None), Duration::ZERO);
+    fn with_rows(counts: &[u64]) -> RaftGroupState {
+        let mut state = RaftGroupState::new(RaftGroupId(1), Layout::new(512, None), Duration::ZERO);
         for (table, &count) in (0..).zip(counts) {
-            let rows = partition.table_mut(TableId(table));
+            let rows = state.table_mut(TableId(table));
             for number in 0..count {
                 let (key, version) = (&number.to_be_bytes(), Version(number));
                 rows.put(RowRef { key, version, expires: Some(EXPIRES), value: b"" });
             }
         }
-        partition
+        state
     }
 
     #[test]
     fn a_put_that_comes_after_the_ttl_does_not_keep_the_row() {
         for (voted, rows_left) in [(Timestamp(999), 1), (EXPIRES, 0)] {
-            let mut partition = with_rows(&[1]);
-            partition.time_bounds.earliest = voted;
+            let mut state = with_rows(&[1]);
+            state.time_bounds.earliest = voted;
             let key = KeyRef { table: TableId(0), bytes: &[0; 8] };
             let put = BatchPart::Write(key, ChangeRef::Put { value: b"", ttl: None });
             let put = SubBatch::new(SubBatchHeader { id: None, read_limit: None }, &[(0, put)]);
             let (home, session) = (RaftGroupId(0), SessionId::HOME);
             let first = Attempt { home, term: Term(1), session, sequence: 1 };
-            let vote = partition.prepare(
+            let vote = state.prepare(
                 first,
                 Priority { arrived: voted, first },
                 &put.open(),
@@ -183,35 +183,35 @@ mod tests {
             );
             assert!(matches!(vote, Some(Vote::Yes { .. })));
 
-            partition.time_bounds.earliest = EXPIRES;
-            partition.sweep(&mut Outputs::new());
-            assert_eq!(partition.stats().keys, rows_left);
+            state.time_bounds.earliest = EXPIRES;
+            state.sweep(&mut Outputs::new());
+            assert_eq!(state.stats().keys, rows_left);
         }
     }
 
     #[test]
     fn a_fenced_group_keeps_an_expired_row_through_a_sweep_and_a_read() {
-        let (mut partition, promotion) = (with_rows(&[1]), PromotionId(1));
-        partition.change_fence(Some(FenceChange::Raise(promotion)));
-        partition.time_bounds.earliest = EXPIRES;
-        partition.sweep(&mut Outputs::new());
+        let (mut state, promotion) = (with_rows(&[1]), PromotionId(1));
+        state.change_fence(Some(FenceChange::Raise(promotion)));
+        state.time_bounds.earliest = EXPIRES;
+        state.sweep(&mut Outputs::new());
         let read = BatchPart::Read(KeyRef { table: TableId(0), bytes: &[0; 8] });
         let read = SubBatch::new(SubBatchHeader { id: None, read_limit: None }, &[(0, read)]);
-        assert!(partition.expire_for(&read.open()).is_err());
-        assert_eq!((partition.stats().keys, partition.has_expired(EXPIRES)), (1, false));
+        assert!(state.expire_for(&read.open()).is_err());
+        assert_eq!((state.stats().keys, state.has_expired(EXPIRES)), (1, false));
 
-        partition.change_fence(Some(FenceChange::Lift(promotion)));
-        assert!(partition.has_expired(EXPIRES));
+        state.change_fence(Some(FenceChange::Lift(promotion)));
+        assert!(state.has_expired(EXPIRES));
     }
 
     #[test]
     fn a_backlog_in_one_table_delays_no_other_and_asks_for_the_next_sweep() {
-        let (mut partition, mut out) = (with_rows(&[EXPIRED_MAX as u64 + 1, 1]), Outputs::new());
-        partition.time_bounds.earliest = EXPIRES;
-        partition.sweep(&mut out);
-        assert_eq!(partition.tables[&TableId(1)].len(), 0);
+        let (mut state, mut out) = (with_rows(&[EXPIRED_MAX as u64 + 1, 1]), Outputs::new());
+        state.time_bounds.earliest = EXPIRES;
+        state.sweep(&mut out);
+        assert_eq!(state.tables[&TableId(1)].len(), 0);
         assert_eq!(out.pop(), Some(ApplyOutput::SweepCutShort));
-        partition.sweep(&mut out);
-        assert_eq!((partition.stats().keys, out.len()), (0, 0));
+        state.sweep(&mut out);
+        assert_eq!((state.stats().keys, out.len()), (0, 0));
     }
 }

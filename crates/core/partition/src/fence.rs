@@ -7,14 +7,14 @@
 use kore_model::{FenceChange, RestorePoint};
 
 use crate::sub_batch::SubBatchRef;
-use crate::{BatchPart, Participants, Partition, SubBatch};
+use crate::{BatchPart, Participants, RaftGroupState, SubBatch};
 
-impl Partition {
+impl RaftGroupState {
     pub fn is_fenced(&self) -> bool {
         !self.fenced_for.is_empty()
     }
 
-    /// Whether [`crate::PartitionCommand::Fence`] would change nothing.
+    /// Whether [`crate::RaftGroupCommand::Fence`] would change nothing.
     pub fn has_fence(&self, change: FenceChange) -> bool {
         change.is_applied_to(&self.fenced_for) && (self.fence_passes_reads || !self.is_fenced())
     }
@@ -39,7 +39,7 @@ impl Partition {
         change.into_iter().for_each(|it| it.apply_to(&mut self.fenced_for));
     }
 
-    /// Applies a [`crate::PartitionCommand::Fence`].
+    /// Applies a [`crate::RaftGroupCommand::Fence`].
     pub(crate) fn set_fence(&mut self, change: FenceChange) {
         self.change_fence(Some(change));
         self.fence_passes_reads = true;
@@ -79,21 +79,21 @@ mod tests {
     use super::*;
     use crate::{
         ApplyPosition, Attempt, BatchPart, ChangeRef, CheckpointLoader, Decide, EntryBuilder,
-        KeyRef, Participant, PartitionCommand, Priority, SessionId, SubBatch, SubBatchHeader,
+        KeyRef, Participant, Priority, RaftGroupCommand, SessionId, SubBatch, SubBatchHeader,
     };
 
     const GROUP: RaftGroupId = RaftGroupId(0);
     const LAYOUT: Layout = Layout::new(1, None);
 
     /// Whether a put commits once the state has been through a checkpoint.
-    fn commits_after_a_restart(state: &Partition) -> bool {
+    fn commits_after_a_restart(state: &RaftGroupState) -> bool {
         let mut loader = CheckpointLoader::new(GROUP, LAYOUT, Duration::ZERO);
         state.unsaved_blocks().iter().for_each(|block| loader.load(block).unwrap());
         let mut state = loader.finish().unwrap();
         let key = KeyRef { table: TableId(1), bytes: b"order" };
         let put = BatchPart::Write(key, ChangeRef::Put { value: b"", ttl: None });
         let attempt = Attempt { home: GROUP, term: Term(1), session: SessionId::HOME, sequence: 1 };
-        let decide = PartitionCommand::Decide(Decide {
+        let decide = RaftGroupCommand::Decide(Decide {
             attempt,
             priority: Priority { arrived: Timestamp(0), first: attempt },
             sub_batch: SubBatch::new(SubBatchHeader { id: None, read_limit: None }, &[(0, put)]),
@@ -107,7 +107,7 @@ mod tests {
 
     #[test]
     fn nothing_commits_from_a_fence_until_its_own_promotion_lifts_it() {
-        let mut state = Partition::new(GROUP, LAYOUT, Duration::ZERO);
+        let mut state = RaftGroupState::new(GROUP, LAYOUT, Duration::ZERO);
         let [ours, other] = [1, 1 << 40].map(PromotionId);
         for change in [Some(FenceChange::Raise(ours)), None, Some(FenceChange::Lift(other))] {
             state.change_fence(change);
@@ -120,7 +120,7 @@ mod tests {
 
     #[test]
     fn the_final_point_waits_for_a_put_that_has_voted_since_its_change_has_no_offset_yet() {
-        let (mut state, id) = (Partition::new(GROUP, LAYOUT, Duration::ZERO), CutId(1));
+        let (mut state, id) = (RaftGroupState::new(GROUP, LAYOUT, Duration::ZERO), CutId(1));
         let fence = Some(FenceChange::Raise(PromotionId(1)));
         let point = RestorePoint { series: SeriesId(1), id, stored: id, fence };
         state.change_fence(fence);
@@ -131,7 +131,7 @@ mod tests {
                 Attempt { home: RaftGroupId(1), term: Term(1), session: SessionId::HOME, sequence };
             let priority = Priority { arrived: Timestamp(0), first: attempt };
             let sub_batch = SubBatch::new(SubBatchHeader::default(), &[(0, part)]);
-            let prepare = PartitionCommand::Prepare { attempt, priority, sub_batch };
+            let prepare = RaftGroupCommand::Prepare { attempt, priority, sub_batch };
             let entry = EntryBuilder::new(&prepare).finish(Default::default());
             state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
             assert_eq!(state.delays_point(point), sequence == 2);
@@ -145,16 +145,16 @@ mod tests {
         let point = RestorePoint { series: SeriesId(1), id, stored: id, fence };
         let attempt = Attempt { home: GROUP, term: Term(1), session: SessionId::HOME, sequence: 1 };
         for has_events in [false, true] {
-            let (partition, position) = (RaftGroupId(1), ApplyPosition(1));
-            let participant = Participant { partition, position, has_id: false, has_events };
-            let decide = PartitionCommand::Decide(Decide {
+            let (group, position) = (RaftGroupId(1), ApplyPosition(1));
+            let participant = Participant { group, position, has_id: false, has_events };
+            let decide = RaftGroupCommand::Decide(Decide {
                 attempt,
                 priority: Priority { arrived: Timestamp(0), first: attempt },
                 sub_batch: SubBatch::new(SubBatchHeader::default(), &[]),
                 votes: Ok(Default::default()),
                 participants: [participant].into_iter().collect(),
             });
-            let mut state = Partition::new(GROUP, LAYOUT, Duration::ZERO);
+            let mut state = RaftGroupState::new(GROUP, LAYOUT, Duration::ZERO);
             let entry = EntryBuilder::new(&decide).finish(Default::default());
             state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
             state.change_fence(fence);
@@ -164,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_fence_outlasts_the_cancelled_promotion_of_another_standby() {
-        let mut state = Partition::new(GROUP, LAYOUT, Duration::ZERO);
+        let mut state = RaftGroupState::new(GROUP, LAYOUT, Duration::ZERO);
         let [ours, other] = [1, 1 << 40].map(PromotionId);
         [ours, other].into_iter().for_each(|id| state.change_fence(Some(FenceChange::Raise(id))));
         state.change_fence(Some(FenceChange::Lift(other)));

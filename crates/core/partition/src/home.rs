@@ -15,11 +15,11 @@ use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::txn_record::Phase;
 use crate::{
-    Attempt, CommitTime, Decide, DecideResult, Duplicate, PartResults, Participants, Partition,
-    PartitionCommand, TxnRecord, Vote,
+    Attempt, CommitTime, Decide, DecideResult, Duplicate, PartResults, Participants,
+    RaftGroupCommand, RaftGroupState, TxnRecord, Vote,
 };
 
-impl Partition {
+impl RaftGroupState {
     /// The partition that brought the batch to this group as its home: that of the first event, or else of
     /// the first write. It is a guess if the batch named its home.
     pub fn home_of(&self, sub_batch: &crate::SubBatch) -> kore_model::PartitionId {
@@ -159,7 +159,7 @@ impl Partition {
         self.records.get(&attempt).filter(|record| record.is_awaiting_offsets())?;
         let intent = self.intents.take(attempt).expect("home's intent still holds its write locks");
         if self.apply_intent(&intent, &intent.sub_batch.open(), out).is_none() {
-            let again = PartitionCommand::Complete { attempt, offsets };
+            let again = RaftGroupCommand::Complete { attempt, offsets };
             return self.leave_unfinished(attempt, &intent, again, out);
         }
         let record = self.records.get_mut(&attempt)?;

@@ -18,8 +18,8 @@ use crate::output::Outputs;
 use crate::slab_map::SlabMap;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    ApplyOutput, ApplyPosition, Attempt, DecideResult, PartResults, Partition, Priority, SubBatch,
-    Vote, rare,
+    ApplyOutput, ApplyPosition, Attempt, DecideResult, PartResults, Priority, RaftGroupState,
+    SubBatch, Vote, rare,
 };
 
 /// A partition's intents. A command takes out the one that it works on, and puts it back if it is
@@ -129,7 +129,7 @@ impl Intents {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     pub(crate) fn wait_die(
         &self,
         attempt: Attempt,

@@ -11,9 +11,9 @@ use kore_model::{
 
 use crate::{
     ApplyPosition, Attempt, BatchPart, ChangeRef, CheckpointLoader, Decide, Decision, EntryBuilder,
-    IdLifetime, KeyRef, PageRead, Participant, Partition, PartitionCommand, Priority, ReadTime,
-    RequestIdPart, SessionId, SnapshotCommand, SubBatch, SubBatchHeader, TimeBounds, Vote,
-    settling_entries,
+    IdLifetime, KeyRef, PageRead, Participant, Priority, RaftGroupCommand, RaftGroupState,
+    ReadTime, RequestIdPart, SessionId, SnapshotCommand, SubBatch, SubBatchHeader, TimeBounds,
+    Vote, settling_entries,
 };
 
 const HOME: RaftGroupId = RaftGroupId(1);
@@ -24,34 +24,30 @@ const TABLE: TableId = TableId(1);
 fn a_version_names_one_sum_in_the_table_and_in_every_snapshot() {
     let deltas = [1, -1, -1, 5];
     for order in (0..deltas.len()).permutations(deltas.len()) {
-        let mut partition = empty(AWAY);
+        let mut state = empty(AWAY);
         let mut positions = Vec::new();
         for (sequence, delta) in deltas.into_iter().enumerate() {
-            positions.push(prepare(
-                &mut partition,
-                sequence,
-                ChangeRef::Add(Add::unbounded(delta)),
-            ));
+            positions.push(prepare(&mut state, sequence, ChangeRef::Add(Add::unbounded(delta))));
         }
         let mut views = Vec::new();
         for (id, committed) in (0..).map(SnapshotId).zip(positions.iter().copied().powerset()) {
             let take = SnapshotCommand::Take(id, vec![(TABLE, Duration::ZERO)]);
-            apply(&mut partition, 0, &PartitionCommand::Snapshot(take.into()));
-            partition.take_snapshots(id, [TABLE]);
-            partition.settle_snapshots(id, &committed);
+            apply(&mut state, 0, &RaftGroupCommand::Snapshot(take.into()));
+            state.take_snapshots(id, [TABLE]);
+            state.settle_snapshots(id, &committed);
             views.push(id);
         }
         for &sequence in &order {
             let (position, decision) = (Some(positions[sequence]), Decision::Commit(None));
             let resolve =
-                PartitionCommand::Resolve { attempt: attempt(sequence), position, decision };
-            apply(&mut partition, 0, &resolve);
+                RaftGroupCommand::Resolve { attempt: attempt(sequence), position, decision };
+            apply(&mut state, 0, &resolve);
             let present = SnapshotId(views.len() as u64);
-            partition.take_local_snapshot((present, TABLE));
+            state.take_local_snapshot((present, TABLE));
             views.push(present);
         }
         let mut values = BTreeMap::new();
-        for row in views.into_iter().filter_map(|id| read(&mut partition, ScanView::Snapshot(id))) {
+        for row in views.into_iter().filter_map(|id| read(&mut state, ScanView::Snapshot(id))) {
             let first = values.entry(row.version).or_insert(row.value.clone());
             assert_eq!(*first, row.value, "at version {}, in the order {order:?}", row.version);
         }
@@ -60,16 +56,16 @@ fn a_version_names_one_sum_in_the_table_and_in_every_snapshot() {
 
 #[test]
 fn a_live_page_shows_no_sum_that_lacks_an_earlier_add() {
-    let (mut partition, began) = (empty(AWAY), ApplyPosition(0));
+    let (mut state, began) = (empty(AWAY), ApplyPosition(0));
     let scan = Scan { span: ScanSpan::RaftGroup, ..Scan::default().live() };
     let positions = [(0, 100), (1, -100)].map(|(sequence, delta)| {
-        prepare(&mut partition, sequence, ChangeRef::Add(Add::unbounded(delta)))
+        prepare(&mut state, sequence, ChangeRef::Add(Add::unbounded(delta)))
     });
     let pages = [1, 0].map(|sequence| {
         let (position, decision) = (Some(positions[sequence]), Decision::Commit(None));
-        let resolve = PartitionCommand::Resolve { attempt: attempt(sequence), position, decision };
-        apply(&mut partition, 0, &resolve);
-        match partition.scan(TABLE, &scan, began, ReadTime::default()) {
+        let resolve = RaftGroupCommand::Resolve { attempt: attempt(sequence), position, decision };
+        apply(&mut state, 0, &resolve);
+        match state.scan(TABLE, &scan, began, ReadTime::default()) {
             PageRead::Found(page, _) => Some(page.rows[0].row.value.clone()),
             _ => None,
         }
@@ -91,7 +87,7 @@ fn an_entry_with_the_date_of_a_copy_runs_only_near_that_date() {
             votes: Ok(Default::default()),
             participants: Default::default(),
         };
-        apply(&mut home, 200_000, &PartitionCommand::Decide(decide));
+        apply(&mut home, 200_000, &RaftGroupCommand::Decide(decide));
         assert_eq!(home.duplicate(&id).is_some(), runs, "{date:?}");
     }
 }
@@ -100,7 +96,7 @@ fn an_entry_with_the_date_of_a_copy_runs_only_near_that_date() {
 fn a_batch_that_is_settled_from_checkpoints_keeps_the_time_of_its_commit() {
     let (mut away, mut home, ttl) = (empty(AWAY), empty(HOME), Duration::from_secs(60));
     let position = prepare(&mut away, 0, ChangeRef::Put { value: b"held", ttl: Some(ttl) });
-    let voter = Participant { partition: AWAY, position, has_id: false, has_events: false };
+    let voter = Participant { group: AWAY, position, has_id: false, has_events: false };
     let decide = Decide {
         attempt: attempt(0),
         priority: Priority { arrived: Timestamp(0), first: attempt(0) },
@@ -108,12 +104,12 @@ fn a_batch_that_is_settled_from_checkpoints_keeps_the_time_of_its_commit() {
         votes: Ok(Default::default()),
         participants: [voter].into_iter().collect(),
     };
-    apply(&mut home, 1000, &PartitionCommand::Decide(decide));
-    apply(&mut away, 9000, &PartitionCommand::Sweep);
+    apply(&mut home, 1000, &RaftGroupCommand::Decide(decide));
+    apply(&mut away, 9000, &RaftGroupCommand::Sweep);
 
-    let [mut away, home] = [away, home].map(|partition| {
-        let mut loader = CheckpointLoader::new(partition.id(), layout(), Duration::ZERO);
-        partition.unsaved_blocks().iter().for_each(|block| loader.load(block).unwrap());
+    let [mut away, home] = [away, home].map(|state| {
+        let mut loader = CheckpointLoader::new(state.id(), layout(), Duration::ZERO);
+        state.unsaved_blocks().iter().for_each(|block| loader.load(block).unwrap());
         loader.finish().unwrap()
     });
     for entry in &settling_entries(vec![away.clone().into_in_flight(), home.into_in_flight()])[0] {
@@ -126,21 +122,21 @@ fn layout() -> Layout {
     Layout::new(2, None)
 }
 
-fn empty(id: RaftGroupId) -> Partition {
-    Partition::new(id, layout(), Duration::ZERO)
+fn empty(id: RaftGroupId) -> RaftGroupState {
+    RaftGroupState::new(id, layout(), Duration::ZERO)
 }
 
 fn attempt(sequence: usize) -> Attempt {
     Attempt { home: HOME, term: Term(1), session: SessionId::HOME, sequence: sequence as u64 }
 }
 
-fn apply(partition: &mut Partition, now: u64, command: &PartitionCommand) {
+fn apply(state: &mut RaftGroupState, now: u64, command: &RaftGroupCommand) {
     let time = TimeBounds { earliest: Timestamp(now), latest: Timestamp(now) };
-    partition.apply(Term(1), &EntryBuilder::new(command).finish(time).into(), |_, _| {}).unwrap();
+    state.apply(Term(1), &EntryBuilder::new(command).finish(time).into(), |_, _| {}).unwrap();
 }
 
 /// Votes for a change to the one key of these tests.
-fn prepare(partition: &mut Partition, sequence: usize, change: ChangeRef) -> ApplyPosition {
+fn prepare(state: &mut RaftGroupState, sequence: usize, change: ChangeRef) -> ApplyPosition {
     let is_away =
         |key: &String| layout().partition_of_key(key.as_bytes()) == AWAY.first_partition();
     let key = (0..).map(|number| format!("key/{number}")).find(is_away).unwrap();
@@ -148,16 +144,14 @@ fn prepare(partition: &mut Partition, sequence: usize, change: ChangeRef) -> App
     let (first, sub_batch) =
         (attempt(sequence), SubBatch::new(SubBatchHeader::default(), &[(0, write)]));
     let priority = Priority { arrived: Timestamp(0), first };
-    apply(partition, 0, &PartitionCommand::prepare(first, priority, sub_batch));
-    let Some(&Vote::Yes { position, .. }) = partition.pending_vote(first) else {
-        panic!("no vote")
-    };
+    apply(state, 0, &RaftGroupCommand::prepare(first, priority, sub_batch));
+    let Some(&Vote::Yes { position, .. }) = state.pending_vote(first) else { panic!("no vote") };
     position
 }
 
-fn read(partition: &mut Partition, view: ScanView) -> Option<Row> {
+fn read(state: &mut RaftGroupState, view: ScanView) -> Option<Row> {
     let scan = Scan { view, span: ScanSpan::RaftGroup, ..Scan::default() };
-    match partition.scan(TABLE, &scan, partition.position(), ReadTime::default()) {
+    match state.scan(TABLE, &scan, state.position(), ReadTime::default()) {
         PageRead::Found(mut page, _) if page.is_done => page.rows.pop().map(|it| it.row),
         other => panic!("{other:?}"),
     }

@@ -6,7 +6,7 @@
 //! leads. `kore_commit` is the leader's half of the commit protocol, and `docs/commit.md` describes
 //! the whole.
 //!
-//! Start with [`PartitionCommand`], which is what the log holds, and [`Partition::apply`]. `home`
+//! Start with [`RaftGroupCommand`], which is what the log holds, and [`RaftGroupState::apply`]. `home`
 //! applies a Decide, and `participant` applies a Prepare and a Resolve.
 
 mod accepted_gaps;
@@ -61,7 +61,7 @@ mod unsettled;
 
 pub use checkpoint::{CheckpointLoader, CheckpointSlice, without_term_history};
 pub use command::{
-    ApplyPosition, Attempt, Decide, Decision, PartitionCommand, Priority, SessionId,
+    ApplyPosition, Attempt, Decide, Decision, Priority, RaftGroupCommand, SessionId,
 };
 pub use defragment::{DefragmentCursor, DefragmentStep, Occupancy};
 pub use entry::{ApplyRole, EntryBuilder, restore_point_in};
@@ -72,7 +72,7 @@ pub use local_read::{LocalRead, ReadTime};
 pub use locks::AddLocking;
 pub use output::{Ack, ApplyOutput, DecideResult, Vote};
 pub use part::{BatchPart, ChangeRef, KeyRef, RowKey};
-pub use partition::{Partition, PartitionStats};
+pub use partition::{RaftGroupState, RaftGroupStats};
 pub use regroup::{InFlight, RegroupError, Regrouped, regrouping_entries, settling_entries};
 pub use request_ids::Duplicate;
 pub use restore::{CutSummary, RESTORED_INDEX, TornBatch};
@@ -106,7 +106,7 @@ macro_rules! rare {
 pub struct EncodedTypes<'a> {
     #[serde(borrow)]
     item: checkpoint::Item<'a>,
-    command: PartitionCommand,
+    command: RaftGroupCommand,
     sub_batch: (SubBatchHeader, u32, BatchPart<'a>),
     stored_outcome: kore_model::FinalOutcome,
     tier_key: tier::TierKey,

@@ -13,7 +13,7 @@ use crate::locks::{Lock, LockMode, LockTarget};
 use crate::table::RowRef;
 use crate::time::{has_ended, may_have_expired};
 use crate::{
-    ApplyPosition, Collection, Duplicate, KeyRef, Partition, RequestIdPart, RowKey, TimeBasis,
+    ApplyPosition, Collection, Duplicate, KeyRef, RaftGroupState, RequestIdPart, RowKey, TimeBasis,
 };
 
 /// The result of trying to serve a read from the applied state.
@@ -58,7 +58,7 @@ impl ReadTime {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Reads a row. `began` is a position that the partition had after the read arrived, at a time
     /// when this replica was confirmed as leader.
     pub fn get(

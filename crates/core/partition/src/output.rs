@@ -9,7 +9,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ApplyPosition, Attempt, Duplicate, PartResults, PartitionCommand, SnapshotCommand};
+use crate::{ApplyPosition, Attempt, Duplicate, PartResults, RaftGroupCommand, SnapshotCommand};
 
 /// The outputs of one command.
 pub(crate) type Outputs = Vec<ApplyOutput>;
@@ -68,7 +68,7 @@ pub enum ApplyOutput {
     /// megabytes of staged rows, and a reader must be able to fetch any record batch whole.
     RecordBatchEnded,
     /// This Resolve or Complete published only some of a transaction, and is to be proposed again.
-    Unfinished(Box<PartitionCommand>),
+    Unfinished(Box<RaftGroupCommand>),
     /// A dropped stream was freed, and its events are to be deleted.
     Unpublished { log: EventLogId },
     /// The event store is to be told of a new object of the tier, or of new sizes.

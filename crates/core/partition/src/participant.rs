@@ -9,7 +9,7 @@ use crate::locks::Lock;
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    Ack, ApplyPosition, Attempt, Decision, PartResults, Partition, PartitionCommand, Priority,
+    Ack, ApplyPosition, Attempt, Decision, PartResults, Priority, RaftGroupCommand, RaftGroupState,
     SubBatch, Vote, rare,
 };
 
@@ -22,7 +22,7 @@ pub(crate) struct PrepareKind {
     pub begins_ttl: bool,
 }
 
-impl Partition {
+impl RaftGroupState {
     /// The vote of the attempt's intent, if it has voted and is not yet applied.
     pub fn pending_vote(&self, attempt: Attempt) -> Option<&Vote> {
         match &self.intents.get(attempt)?.state {
@@ -177,7 +177,7 @@ impl Partition {
             }
             Decision::AssignOffsets => {
                 let Some(offsets) = self.apply_intent(intent, sub_batch, out) else {
-                    let again = PartitionCommand::Resolve { attempt, position, decision };
+                    let again = RaftGroupCommand::Resolve { attempt, position, decision };
                     return self.leave_unfinished(attempt, intent, again, out);
                 };
                 self.hold_write_locks(attempt, intent.clone(), offsets.clone());
@@ -199,8 +199,8 @@ impl Partition {
     fn report_tear(&mut self, attempt: Attempt, why: &str) {
         self.tears.count += 1;
         self.tears.latest = Some(attempt.term.0.rotate_left(32) ^ attempt.sequence);
-        let partition = self.id;
-        tracing::error!(%partition, "batch {attempt} is torn: {why}. Only old disks can do that");
+        let group = self.id;
+        tracing::error!(%group, "batch {attempt} is torn: {why}. Only old disks can do that");
     }
 
     /// Applies an intent's sub-batch unless that has been done, and returns its events' offsets.
@@ -258,8 +258,8 @@ mod tests {
         let header = SubBatchHeader { id: Some(id), read_limit: None };
         let sub_batch = SubBatch::new(header, &[(0, BatchPart::Expect(key, ExpectRef::Present))]);
 
-        let mut partition =
-            Partition::new(RaftGroupId(1), Layout::new(512, None), Default::default());
+        let mut state =
+            RaftGroupState::new(RaftGroupId(1), Layout::new(512, None), Default::default());
         let attempt = Attempt {
             home: RaftGroupId(0),
             term: Term(1),
@@ -267,10 +267,10 @@ mod tests {
             sequence: 1,
         };
         let priority = Priority { arrived: Timestamp(0), first: attempt };
-        let vote = partition.prepare(attempt, priority, &sub_batch.open(), PrepareKind::default());
+        let vote = state.prepare(attempt, priority, &sub_batch.open(), PrepareKind::default());
         assert!(matches!(vote, Some(Vote::No { .. })));
-        partition.resolve(attempt, None, Decision::Abort, &mut Outputs::new());
-        assert!(partition.locks.is_empty());
+        state.resolve(attempt, None, Decision::Abort, &mut Outputs::new());
+        assert!(state.locks.is_empty());
     }
 
     /// After `recover` or `trust-disk`, the log may lack the entry at which the intent voted for
@@ -283,7 +283,7 @@ mod tests {
             let key = KeyRef { table: TableId(1), bytes: b"order" };
             let header = SubBatchHeader { id: Some(id), read_limit: None };
             let parts = [(0, BatchPart::Expect(key, ExpectRef::Present))];
-            let mut partition = Partition::new(
+            let mut state = RaftGroupState::new(
                 RaftGroupId(1),
                 Layout::new(512, None),
                 std::time::Duration::from_secs(60),
@@ -291,7 +291,7 @@ mod tests {
             let (home, session) = (RaftGroupId(0), crate::SessionId::HOME);
             let attempt = Attempt { home, term: Term(1), session, sequence: 1 };
             let priority = Priority { arrived: Timestamp(0), first: attempt };
-            let vote = partition.prepare(
+            let vote = state.prepare(
                 attempt,
                 priority,
                 &SubBatch::new(header, &parts).open(),
@@ -299,14 +299,14 @@ mod tests {
             );
             let Some(Vote::No { position, .. }) = vote else { panic!("{vote:?}") };
 
-            let mut resolve = |it| partition.resolve(attempt, position, it, &mut Outputs::new());
+            let mut resolve = |it| state.resolve(attempt, position, it, &mut Outputs::new());
             if assigns_offsets {
                 assert!(matches!(resolve(Decision::AssignOffsets), Some(Ack::OffsetsAssigned(_))));
             }
             let commit = Decision::Commit(Some(Default::default()));
             assert!(matches!(resolve(commit), Some(Ack::Resolved)));
-            assert!(partition.locks.is_empty() && partition.tears.count == 1);
-            assert!(partition.duplicate(&id).is_some(), "a retry would run again");
+            assert!(state.locks.is_empty() && state.tears.count == 1);
+            assert!(state.duplicate(&id).is_some(), "a retry would run again");
         }
     }
 }

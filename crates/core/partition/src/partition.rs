@@ -31,7 +31,7 @@ use crate::{
 
 /// The replicated state of one Raft group, with the data of all its partitions. It changes only by applying committed entries.
 #[derive(Clone, Debug, Hash)]
-pub struct Partition {
+pub struct RaftGroupState {
     pub(crate) id: RaftGroupId,
     pub(crate) layout: Layout,
     /// The index and term of the entry being applied, or of the last one.
@@ -76,7 +76,7 @@ pub struct Partition {
 
 /// Counts of what a partition holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PartitionStats {
+pub struct RaftGroupStats {
     /// The size of the rows and request IDs, which is about that of a full checkpoint.
     pub bytes: usize,
     pub keys: usize,
@@ -89,7 +89,7 @@ pub struct PartitionStats {
     pub torn_batches: usize,
 }
 
-impl Partition {
+impl RaftGroupState {
     /// An empty partition that remembers generated request IDs for `id_window`.
     pub fn new(id: RaftGroupId, layout: Layout, id_window: Duration) -> Self {
         Self {
@@ -247,7 +247,7 @@ impl Partition {
         self.tears.latest
     }
 
-    /// Whether the log has had a [`crate::PartitionCommand::Drop`] for it, so that no later batch can use it.
+    /// Whether the log has had a [`crate::RaftGroupCommand::Drop`] for it, so that no later batch can use it.
     pub fn has_dropped(&self, collection: Collection) -> bool {
         self.dropped.contains(&collection)
     }
@@ -321,8 +321,8 @@ impl Partition {
         self.tables.iter().map(|(&id, table)| (id, table.bytes() as u64)).collect()
     }
 
-    pub fn stats(&self) -> PartitionStats {
-        PartitionStats {
+    pub fn stats(&self) -> RaftGroupStats {
+        RaftGroupStats {
             bytes: self.bytes(),
             keys: self
                 .tables

@@ -1,13 +1,13 @@
 //! One pass over a sub-batch that changes nothing, and looks up each row that it observes.
 //!
 //! Most sub-batches only put, delete and append, under conditions that hold on rows with no TTL. For those, this
-//! pass is all that [`Partition::evaluate`] needs.
+//! pass is all that [`RaftGroupState::evaluate`] needs.
 
 use smallvec::SmallVec;
 
 use crate::expiry::row_observed;
 use crate::sub_batch::SubBatchRef;
-use crate::{BatchPart, Partition, SubBatch};
+use crate::{BatchPart, RaftGroupState, SubBatch};
 
 /// It holds until the next change to a row.
 pub(crate) struct Precheck {
@@ -21,7 +21,7 @@ pub(crate) struct Precheck {
     pub blind_writes: SmallVec<[u32; 4]>,
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Whether a Prepare of the sub-batch needs an entry whose time a quorum has checked.
     pub fn needs_checked_time(&self, sub_batch: &SubBatch) -> bool {
         self.precheck(&sub_batch.open()).depends_on_time

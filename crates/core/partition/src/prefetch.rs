@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::hash_index::KeyHash;
 use crate::sub_batch::SubBatchRef;
 use crate::table::Table;
-use crate::{KeyRef, Partition, PartitionCommand, RowKey};
+use crate::{KeyRef, RaftGroupCommand, RaftGroupState, RowKey};
 
 /// How many commands, or expired rows, take each step together.
 pub(crate) const PREFETCH_MAX: usize = 32;
@@ -19,29 +19,29 @@ pub(crate) const LOOKUPS_MAX: usize = 96;
 
 type Rows<'a> = ArrayVec<(&'a Table, KeyHash), LOOKUPS_MAX>;
 
-impl Partition {
+impl RaftGroupState {
     /// Prefetches all that these commands will read. They are slices of `entry`.
     #[inline(never)]
-    pub(crate) fn prefetch_for(&self, commands: &[PartitionCommand<&[u8]>], entry: &Bytes) {
+    pub(crate) fn prefetch_for(&self, commands: &[RaftGroupCommand<&[u8]>], entry: &Bytes) {
         let (mut rows, mut resolved) = (Rows::new(), ArrayVec::<_, PREFETCH_MAX>::new());
         let mut records = ArrayVec::<_, LOOKUPS_MAX>::new();
         for command in commands {
             let (attempt, sub_batch) = match command {
-                PartitionCommand::Prepare { attempt, sub_batch, .. }
-                | PartitionCommand::TtlPrepare { attempt, sub_batch, .. }
-                | PartitionCommand::UncheckedPrepare { attempt, sub_batch, .. } => {
+                RaftGroupCommand::Prepare { attempt, sub_batch, .. }
+                | RaftGroupCommand::TtlPrepare { attempt, sub_batch, .. }
+                | RaftGroupCommand::UncheckedPrepare { attempt, sub_batch, .. } => {
                     (attempt, sub_batch)
                 }
-                PartitionCommand::Decide(decide) => {
+                RaftGroupCommand::Decide(decide) => {
                     self.records.prefetch_index(&decide.attempt);
                     (&decide.attempt, &decide.sub_batch)
                 }
-                PartitionCommand::Resolve { attempt, .. }
-                | PartitionCommand::TtlResolve { attempt, .. } => {
+                RaftGroupCommand::Resolve { attempt, .. }
+                | RaftGroupCommand::TtlResolve { attempt, .. } => {
                     resolved.push(self.intents.all.prefetch_index(attempt));
                     continue;
                 }
-                PartitionCommand::Forget(attempts) => {
+                RaftGroupCommand::Forget(attempts) => {
                     attempts
                         .iter()
                         .for_each(|it| _ = records.try_push(self.records.prefetch_index(it)));

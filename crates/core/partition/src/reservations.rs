@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use kore_model::changes::FIRST_ID;
 use kore_model::{Collection, Reservations};
 
-use crate::Partition;
+use crate::RaftGroupState;
 use crate::output::Outputs;
 
-impl Partition {
+impl RaftGroupState {
     /// The reservations of the map, as the log last had them.
     pub fn reservations(&self) -> &Reservations {
         &self.reservations

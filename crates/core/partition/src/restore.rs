@@ -11,7 +11,7 @@ use kore_model::{LogIndex, RaftGroupId, Row, ScannedRow, TableId, unqualify};
 
 use crate::intent::IntentState;
 use crate::table::{RowRef, TableDelta};
-use crate::{ApplyPosition, Attempt, Partition};
+use crate::{ApplyPosition, Attempt, RaftGroupState};
 
 /// The index at which a restored state stands in its new log.
 pub const RESTORED_INDEX: LogIndex = LogIndex(1);
@@ -34,7 +34,7 @@ pub struct TornBatch {
     pub missing_from: RaftGroupId,
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Turns the state at a cut into the first state of a new Raft group. The term is kept, so the
     /// group's first leader has a later term than every attempt in the cut, and may abort those that
     /// have no record. That leader is of a new epoch, which skips the versions that the old cluster
@@ -77,7 +77,7 @@ impl Partition {
 
     pub fn cut_summary(&self) -> CutSummary {
         let voters = self.records.sorted().flat_map(|(attempt, record)| {
-            record.participants.iter().map(move |it| (attempt, it.partition, it.position))
+            record.participants.iter().map(move |it| (attempt, it.group, it.position))
         });
         let intents = self.intents.all.sorted();
         let applied = intents.filter(|(_, it)| matches!(it.state, IntentState::Applied(_)));
@@ -94,7 +94,7 @@ impl CutSummary {
     /// Looks for proof that these states, one for each partition in order, are not of one cut. A
     /// batch leaves such proof only until it is resolved, so finding none proves nothing.
     pub fn find_torn_batch(all: &[Self]) -> Option<TornBatch> {
-        let of = |partition: RaftGroupId| all.get(partition.0 as usize);
+        let of = |group: RaftGroupId| all.get(group.0 as usize);
         let unprepared = (all.iter().flat_map(|it| &it.voters))
             .filter(|&&(_, voter, position)| of(voter).is_none_or(|it| it.position < position))
             .map(|&(attempt, voter, _)| TornBatch { attempt, missing_from: voter });

@@ -7,7 +7,7 @@
 //!   counter that it would show has an add that has overtaken another.
 //! - A page of a [snapshot](crate::snapshots) waits only until the snapshot is complete. The scan
 //!   waited for expired rows before the snapshot was taken.
-//! - No call does more than [`Partition::SCAN_STEPS_MAX`] steps. While the table's ordered index is
+//! - No call does more than [`RaftGroupState::SCAN_STEPS_MAX`] steps. While the table's ordered index is
 //!   being built, pages are empty, and the client's next request goes on building it.
 //!
 //! The index is no part of the replicated state. See `journal/scans.md`.
@@ -22,7 +22,7 @@ use kore_model::{PartitionId, ScanSpan, limits, unqualify};
 use crate::intent::IntentState;
 use crate::snapshots::{Snapshot, delta_of, writes_to};
 use crate::table::{KeyRange, OrderedKey, RowRef, Sorting, Table};
-use crate::{ApplyPosition, BatchPart, Collection, Partition, ReadTime, SubBatch};
+use crate::{ApplyPosition, BatchPart, Collection, RaftGroupState, ReadTime, SubBatch};
 
 /// The result of trying to read a page from the applied state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +43,7 @@ pub enum PageRead {
     Dropped,
 }
 
-impl Partition {
+impl RaftGroupState {
     /// The most rows that one call indexes, examines or releases: about a millisecond of work.
     pub const SCAN_STEPS_MAX: usize = 2048;
 
@@ -228,7 +228,7 @@ fn read_page(
     page.is_done = true;
     for key in keys {
         let is_full = page.rows.len() == scan.rows_max() || page_bytes >= limits::SCAN_BYTES;
-        if is_full || steps >= Partition::SCAN_STEPS_MAX {
+        if is_full || steps >= RaftGroupState::SCAN_STEPS_MAX {
             page.is_done = false;
             break;
         }
@@ -284,14 +284,14 @@ mod tests {
 
     #[test]
     fn the_index_of_a_dropped_table_is_freed_in_steps() {
-        let mut partition = Partition::new(RaftGroupId(0), Layout::new(1, None), Duration::ZERO);
-        for key in (0..5 * Partition::SCAN_STEPS_MAX).map(usize::to_be_bytes) {
+        let mut state = RaftGroupState::new(RaftGroupId(0), Layout::new(1, None), Duration::ZERO);
+        for key in (0..5 * RaftGroupState::SCAN_STEPS_MAX).map(usize::to_be_bytes) {
             let row = RowRef { key: &key, value: &[], version: Version(1), expires: None };
-            partition.table_mut(TableId(1)).put(row);
-            partition.keep_order(TableId(1));
+            state.table_mut(TableId(1)).put(row);
+            state.keep_order(TableId(1));
         }
-        partition.drop_collection(Collection::Table(TableId(1)), &mut Vec::new());
-        let steps = (0..100).take_while(|_| partition.release_dropped_indexes()).count();
+        state.drop_collection(Collection::Table(TableId(1)), &mut Vec::new());
+        let steps = (0..100).take_while(|_| state.release_dropped_indexes()).count();
         assert!((5..10).contains(&steps), "{steps}");
     }
 }

@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 use crate::intent::IntentState;
 use crate::sub_batch::SubBatchRef;
 use crate::table::{Mark, OrderedKey, PartitionSizes, RowRef, SavedRow, Table, saved_bytes};
-use crate::{ApplyPosition, BatchPart, ChangeRef, Collection, Decision, Partition, SubBatch, Vote};
+use crate::{
+    ApplyPosition, BatchPart, ChangeRef, Collection, Decision, RaftGroupState, SubBatch, Vote,
+};
 
 /// A log entry's order to every replica about its snapshots. It has an entry to itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -126,7 +128,7 @@ impl Snapshot {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Takes a snapshot of each table, as part of a cut through all partitions. Each that has
     /// undecided intents must then be [settled](Self::settle_snapshots). Call it directly after the
     /// Take is applied.
@@ -147,10 +149,10 @@ impl Partition {
         self.finish_settling();
         for (_, record) in self.records.sorted() {
             let committed = record.participants.iter().filter(|it| {
-                let decision = record.decision(it.partition, it.position);
+                let decision = record.decision(it.group, it.position);
                 matches!(decision, Decision::Commit(_) | Decision::AssignOffsets)
             });
-            report.committed.extend(committed.map(|it| (it.partition, it.position.0)));
+            report.committed.extend(committed.map(|it| (it.group, it.position.0)));
         }
         report
     }
@@ -336,24 +338,26 @@ mod tests {
     /// more memory as an old row than in its table.
     #[test]
     fn one_snapshot_stays_within_its_allowance_while_every_row_is_replaced() {
-        let (mut partition, id) =
-            (Partition::new(RaftGroupId(0), Layout::new(512, None), Duration::ZERO), TableId(1));
-        let put = |partition: &mut Partition, number: u64| {
+        let (mut state, id) = (
+            RaftGroupState::new(RaftGroupId(0), Layout::new(512, None), Duration::ZERO),
+            TableId(1),
+        );
+        let put = |state: &mut RaftGroupState, number: u64| {
             let (key, version) = (&number.to_be_bytes(), Version(number));
             let row = RowRef { key, version, expires: None, value: b"1" };
-            partition.table_mut(id).put(row);
+            state.table_mut(id).put(row);
         };
-        (0..1000).for_each(|number| put(&mut partition, number));
-        partition.take_local_snapshot((SnapshotId(0), id));
+        (0..1000).for_each(|number| put(&mut state, number));
+        state.take_local_snapshot((SnapshotId(0), id));
         for number in 0..1000_u64 {
-            partition.table_mut(id).delete(&number.to_be_bytes());
-            put(&mut partition, number + 1000);
-            let SnapshotMemory { bytes, allowance, .. } = partition.snapshot_memory([id]);
+            state.table_mut(id).delete(&number.to_be_bytes());
+            put(&mut state, number + 1000);
+            let SnapshotMemory { bytes, allowance, .. } = state.snapshot_memory([id]);
             assert!(bytes <= allowance, "{bytes} bytes after {number} rows");
         }
 
-        partition.drop_snapshot((SnapshotId(0), id));
-        while partition.collect_old_rows(id, 100).is_some() {}
-        assert!(partition.tables[&id].old_rows().is_none());
+        state.drop_snapshot((SnapshotId(0), id));
+        while state.collect_old_rows(id, 100).is_some() {}
+        assert!(state.tables[&id].old_rows().is_none());
     }
 }

@@ -16,7 +16,9 @@ use crate::intent::{Intent, IntentState};
 use crate::locks::{LockTarget, Locks};
 use crate::output::Outputs;
 use crate::part::EventRef;
-use crate::{ApplyOutput, Attempt, BatchPart, KeyRef, Partition, PartitionCommand, Vote, rare};
+use crate::{
+    ApplyOutput, Attempt, BatchPart, KeyRef, RaftGroupCommand, RaftGroupState, Vote, rare,
+};
 
 /// A step ends with the row that takes it to this size, or to [`limits::BATCH_PARTS`] events.
 const STEP_BYTES: usize = 1 << 20;
@@ -80,7 +82,7 @@ pub(crate) fn is_being_published(key: KeyRef, locks: &Locks) -> bool {
         && !locks.is_free(KeyRef { table: TransactionTable::Heads.id(), bytes: head_of(key.bytes) })
 }
 
-impl Partition {
+impl RaftGroupState {
     /// The size of the rows that all transactions have staged here.
     pub fn staged_bytes(&self) -> u64 {
         let rows = self.tables.get(&TransactionTable::Staged.id());
@@ -121,7 +123,7 @@ impl Partition {
         &mut self,
         attempt: Attempt,
         intent: &Intent,
-        again: PartitionCommand,
+        again: RaftGroupCommand,
         out: &mut Outputs,
     ) -> Option<T> {
         self.intents.put(attempt, intent.clone());

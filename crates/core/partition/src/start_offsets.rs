@@ -9,9 +9,9 @@ use kore_model::{EventLogId, Layout, Offset, Version, unqualify};
 use crate::output::Outputs;
 use crate::part::ChangeRef;
 use crate::table::RowRef;
-use crate::{ApplyOutput, KeyRef, Partition};
+use crate::{ApplyOutput, KeyRef, RaftGroupState};
 
-impl Partition {
+impl RaftGroupState {
     /// The start offset of each stream that has had events deleted.
     pub fn start_offsets(&self) -> impl Iterator<Item = (EventLogId, Offset)> {
         self.next_offsets.keys().filter_map(|&log| Some((log, self.start_offset(log)?)))

@@ -73,15 +73,15 @@ mod tests {
 
     use super::*;
     use crate::output::Outputs;
-    use crate::{Decision, Partition, Priority, SessionId, SubBatch, Vote};
+    use crate::{Decision, Priority, RaftGroupState, SessionId, SubBatch, Vote};
 
     fn attempt(sequence: u64) -> Attempt {
         Attempt { home: RaftGroupId(0), term: Term(1), session: SessionId::HOME, sequence }
     }
 
-    fn prepare(partition: &mut Partition, sequence: u64) -> ApplyPosition {
+    fn prepare(state: &mut RaftGroupState, sequence: u64) -> ApplyPosition {
         let priority = Priority { arrived: Timestamp(0), first: attempt(sequence) };
-        match partition.prepare(
+        match state.prepare(
             attempt(sequence),
             priority,
             &SubBatch::id_only(None).open(),
@@ -93,24 +93,24 @@ mod tests {
     }
 
     /// Returns how many tears the partition has noticed so far.
-    fn commit(partition: &mut Partition, sequence: u64, position: ApplyPosition) -> usize {
-        partition.resolve(
+    fn commit(state: &mut RaftGroupState, sequence: u64, position: ApplyPosition) -> usize {
+        state.resolve(
             attempt(sequence),
             Some(position),
             Decision::Commit(None),
             &mut Outputs::new(),
         );
-        partition.stats().torn_batches
+        state.stats().torn_batches
     }
 
     #[test]
     fn a_commit_of_an_intent_that_was_lost_is_noticed_and_a_duplicate_is_not() {
-        let mut partition =
-            Partition::new(RaftGroupId(1), Layout::new(512, None), Default::default());
-        partition.apply_empty(Term(1));
-        let mut old_disk = partition.clone();
-        let [first, second] = [1, 2].map(|sequence| prepare(&mut partition, sequence));
-        assert_eq!([(); 2].map(|()| commit(&mut partition, 1, first)), [0, 0]);
+        let mut state =
+            RaftGroupState::new(RaftGroupId(1), Layout::new(512, None), Default::default());
+        state.apply_empty(Term(1));
+        let mut old_disk = state.clone();
+        let [first, second] = [1, 2].map(|sequence| prepare(&mut state, sequence));
+        assert_eq!([(); 2].map(|()| commit(&mut state, 1, first)), [0, 0]);
 
         old_disk.apply_empty(Term(2));
         assert_eq!(commit(&mut old_disk, 1, first), 1);
@@ -123,12 +123,12 @@ mod tests {
 
     #[test]
     fn a_raft_group_notices_tears_as_far_back_as_each_of_its_partitions_would() {
-        let mut partition =
-            Partition::new(RaftGroupId(1), Layout::new(512, Some(48)), Default::default());
-        partition.apply_empty(Term(1));
-        let mut old_disk = partition.clone();
-        (1..5000).for_each(|sequence| _ = prepare(&mut partition, sequence));
-        let lost = prepare(&mut partition, 5000);
+        let mut state =
+            RaftGroupState::new(RaftGroupId(1), Layout::new(512, Some(48)), Default::default());
+        state.apply_empty(Term(1));
+        let mut old_disk = state.clone();
+        (1..5000).for_each(|sequence| _ = prepare(&mut state, sequence));
+        let lost = prepare(&mut state, 5000);
 
         old_disk.apply_empty(Term(2));
         (5001..12_000).for_each(|sequence| _ = prepare(&mut old_disk, sequence));

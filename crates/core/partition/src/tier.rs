@@ -20,7 +20,7 @@ use crate::accepted_gaps::ACCEPTED_GAPS_ID;
 use crate::event_sizes::EVENT_SIZES_ID;
 use crate::output::Outputs;
 use crate::table::RowRef;
-use crate::{ApplyOutput, KeyRef, Partition};
+use crate::{ApplyOutput, KeyRef, RaftGroupState};
 
 pub(crate) const TIER_ID: TableId = TableId((1 << 30) + 64);
 
@@ -42,7 +42,7 @@ pub(crate) fn is_about_events(table: TableId) -> bool {
     [START_OFFSETS_ID, TIER_ID, EVENT_SIZES_ID, ACCEPTED_GAPS_ID].contains(&table)
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Each stream partition that has had objects, and the ranges of offsets that they now cover.
     pub fn tiered_offsets(&self) -> impl Iterator<Item = (EventLogId, Vec<Range<Offset>>)> {
         let logs = self.tables.contains_key(&TIER_ID).then(|| self.next_offsets.keys());
@@ -171,24 +171,24 @@ mod tests {
     const LOG: EventLogId = EventLogId { stream: STREAM, partition: PartitionId(1) };
     const LAYOUT: Layout = Layout::new(2, Some(1));
 
-    fn with_events(count: usize) -> Partition {
-        let mut state = Partition::new(RaftGroupId(0), LAYOUT, Default::default());
+    fn with_events(count: usize) -> RaftGroupState {
+        let mut state = RaftGroupState::new(RaftGroupId(0), LAYOUT, Default::default());
         (0..count).for_each(|_| _ = state.publish(LOG, Event::default(), &mut Outputs::new()));
         state
     }
 
-    fn add(state: &mut Partition, offsets: Range<u64>) -> bool {
+    fn add(state: &mut RaftGroupState, offsets: Range<u64>) -> bool {
         let (first, end) = (Offset(offsets.start), Offset(offsets.end));
         state.add_object(LOG, TierObject { first, end, ..TierObject::default() })
     }
 
-    fn expire(state: &mut Partition, offset: u64) {
+    fn expire(state: &mut RaftGroupState, offset: u64) {
         let change = TierChange::Expire(Offset(offset));
         let command = TierCommand { log: LOG, change };
         state.apply_tier_command(command, &mut Outputs::new());
     }
 
-    fn listed(state: &Partition) -> Vec<(u64, u64)> {
+    fn listed(state: &RaftGroupState) -> Vec<(u64, u64)> {
         state.tier_objects(LOG).map(|it| (it.first.0, it.end.0)).collect()
     }
 

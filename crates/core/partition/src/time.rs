@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::output::Outputs;
 use crate::table::RowRef;
-use crate::{IdLifetime, KeyRef, Partition, RequestIdPart};
+use crate::{IdLifetime, KeyRef, RaftGroupState, RequestIdPart};
 
 /// A partition's state of time, once its log has had a leap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ impl Timeline {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     /// The time by which lifetimes end, as of the last entry.
     pub fn time(&self) -> Timestamp {
         self.time_bounds.earliest

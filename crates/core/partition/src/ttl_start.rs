@@ -18,15 +18,15 @@ use crate::intent::{Intent, IntentState};
 use crate::table::Expiry;
 use crate::time::is_of_producers;
 use crate::{
-    ApplyPosition, Attempt, BatchPart, ChangeRef, Decision, Partition, PartitionCommand, Priority,
-    SubBatch, Vote,
+    ApplyPosition, Attempt, BatchPart, ChangeRef, Decision, Priority, RaftGroupCommand,
+    RaftGroupState, SubBatch, Vote,
 };
 
 /// When home decided a batch. It is an elapsed time, which no setting of the clocks changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommitTime(pub(crate) Timestamp);
 
-impl PartitionCommand {
+impl RaftGroupCommand {
     /// The command that prepares this sub-batch.
     pub fn prepare(attempt: Attempt, priority: Priority, sub_batch: SubBatch) -> Self {
         let mut has_ttl = false;
@@ -41,7 +41,7 @@ impl PartitionCommand {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     /// Whether the attempt has an intent whose vote begins a TTL.
     pub fn begins_ttl(&self, attempt: Attempt) -> bool {
         self.intents.has_ttl(attempt)
@@ -54,12 +54,12 @@ impl Partition {
         position: Option<ApplyPosition>,
         decision: Decision,
         committed: Option<CommitTime>,
-    ) -> PartitionCommand {
+    ) -> RaftGroupCommand {
         match committed.filter(|_| self.begins_ttl(attempt)) {
             Some(committed) => {
-                PartitionCommand::TtlResolve { attempt, position, decision, committed }
+                RaftGroupCommand::TtlResolve { attempt, position, decision, committed }
             }
-            None => PartitionCommand::Resolve { attempt, position, decision },
+            None => RaftGroupCommand::Resolve { attempt, position, decision },
         }
     }
 

@@ -16,7 +16,7 @@ pub type Participants = SmallVec<[Participant; 2]>;
 /// A partition other than home that holds an intent for an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Participant {
-    pub partition: RaftGroupId,
+    pub group: RaftGroupId,
     /// The position of the intent that voted.
     pub position: ApplyPosition,
     /// Whether its sub-batch has the request ID.
@@ -67,8 +67,8 @@ impl TxnRecord {
 
     /// The decision for the intent at `position` of `partition`. Rule 3: any intent
     /// but the one that voted is aborted.
-    pub fn decision(&self, partition: RaftGroupId, position: ApplyPosition) -> Decision {
-        let voted = |p: &&Participant| p.partition == partition && p.position == position;
+    pub fn decision(&self, group: RaftGroupId, position: ApplyPosition) -> Decision {
+        let voted = |p: &&Participant| p.group == group && p.position == position;
         let Some(participant) = self.participants.iter().find(voted) else {
             return Decision::Abort;
         };

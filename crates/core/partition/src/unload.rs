@@ -5,7 +5,7 @@
 
 use std::mem::take;
 
-use crate::Partition;
+use crate::RaftGroupState;
 use crate::request_ids::RequestIds;
 use crate::tier::is_about_events;
 
@@ -16,7 +16,7 @@ pub(crate) struct LoadedSize {
     pub memory_bytes: usize,
 }
 
-impl Partition {
+impl RaftGroupState {
     pub fn is_unloaded(&self) -> bool {
         self.unloaded.is_some()
     }

@@ -3,9 +3,9 @@
 use kore_model::{EventLogId, RaftGroupId, UnsettledPart, UnsettledState};
 
 use crate::txn_record::Phase;
-use crate::{Attempt, BatchPart, Partition};
+use crate::{Attempt, BatchPart, RaftGroupState};
 
-impl Partition {
+impl RaftGroupState {
     /// Our intents and records of the batches that depend on a partition which `is_rebuilt`.
     pub fn unsettled(&self, is_rebuilt: impl Fn(RaftGroupId) -> bool) -> Vec<UnsettledPart> {
         let (mut parts, is_ours) = (Vec::new(), is_rebuilt(self.id));
@@ -33,7 +33,7 @@ impl Partition {
             }
         }
         for (attempt, record) in self.records.sorted() {
-            let participants: Vec<_> = record.participants.iter().map(|it| it.partition).collect();
+            let participants: Vec<_> = record.participants.iter().map(|it| it.group).collect();
             let is_aborted = matches!(&record.phase, Phase::Resolving(Some(it)) if it.is_err());
             if !is_aborted && (is_ours || participants.iter().copied().any(&is_rebuilt)) {
                 add(attempt, UnsettledState::Committed { participants });

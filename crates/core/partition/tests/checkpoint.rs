@@ -10,8 +10,8 @@ use kore_model::{
 };
 use kore_partition::{
     ApplyPosition, Attempt, BatchPart, CheckpointLoader, Decide, EntryBuilder, IdLifetime,
-    LocalRead, PartResults, Participants, Partition, PartitionCommand, Priority, RequestIdPart,
-    RowKey, SubBatch, SubBatchHeader, TimeBounds,
+    LocalRead, PartResults, Participants, Priority, RaftGroupCommand, RaftGroupState,
+    RequestIdPart, RowKey, SubBatch, SubBatchHeader, TimeBounds,
 };
 use kore_time::legacy::Retime;
 use proptest::prelude::*;
@@ -47,15 +47,15 @@ fn row_key(key: u8) -> RowKey {
     RowKey { table: TableId(u32::from(key % 2)), bytes: vec![key].into() }
 }
 
-fn write(sequence: u64, key: u8, change: Mutation, id: RequestIdPart) -> PartitionCommand {
+fn write(sequence: u64, key: u8, change: Mutation, id: RequestIdPart) -> RaftGroupCommand {
     decide(sequence, BatchPart::Write((&row_key(key)).into(), (&change).into()), id)
 }
 
-fn decide(sequence: u64, part: BatchPart, id: RequestIdPart) -> PartitionCommand {
+fn decide(sequence: u64, part: BatchPart, id: RequestIdPart) -> RaftGroupCommand {
     let attempt =
         Attempt { home: ID, term: Term(1), session: kore_partition::SessionId::HOME, sequence };
     let sub_batch = SubBatch::new(SubBatchHeader { id: Some(id), read_limit: None }, &[(0, part)]);
-    PartitionCommand::Decide(Decide {
+    RaftGroupCommand::Decide(Decide {
         attempt,
         priority: Priority { arrived: Timestamp(0), first: attempt },
         sub_batch,
@@ -64,8 +64,8 @@ fn decide(sequence: u64, part: BatchPart, id: RequestIdPart) -> PartitionCommand
     })
 }
 
-fn value(partition: &Partition, key: u8) -> Option<(Bytes, Option<Timestamp>)> {
-    let LocalRead::Found(row) = partition.get(&row_key(key), ApplyPosition(0), Default::default())
+fn value(state: &RaftGroupState, key: u8) -> Option<(Bytes, Option<Timestamp>)> {
+    let LocalRead::Found(row) = state.get(&row_key(key), ApplyPosition(0), Default::default())
     else {
         panic!("no locks")
     };
@@ -75,7 +75,7 @@ fn value(partition: &Partition, key: u8) -> Option<(Bytes, Option<Timestamp>)> {
 proptest! {
     #[test]
     fn a_checkpoint_loads_as_the_state_at_its_end(steps in prop::collection::vec(step(), 0..150)) {
-        let mut partition = Partition::new(ID, Layout::new(512, None), WINDOW);
+        let mut state = RaftGroupState::new(ID, Layout::new(512, None), WINDOW);
         let (mut blocks, mut ids, mut lasting) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut now = Timestamp(1_000_000);
         let mut created = now;
@@ -95,7 +95,7 @@ proptest! {
             let command = match step {
                 Step::Put { key, len, ttl, chosen } => {
                     let (value, id) = (Bytes::from(vec![sequence as u8; len]), id(chosen));
-                    if partition.duplicate(&id).is_none() {
+                    if state.duplicate(&id).is_none() {
                         lasting.insert(key, (!ttl).then(|| Some((value.clone(), None))));
                     }
                     write(sequence, key, Mutation::Put { value, ttl: ttl.then_some(WINDOW) }, id)
@@ -106,49 +106,49 @@ proptest! {
                 }
                 Step::Expire { after_ms } => {
                     now.0 += after_ms;
-                    PartitionCommand::Sweep
+                    RaftGroupCommand::Sweep
                 }
                 Step::Retime { by_ms, since } => {
                     now = now.moved(by_ms);
                     let (time, since) = (TimeBounds { earliest: now, latest: now }, Version(since));
                     let (basis, older_ms) = (Default::default(), by_ms.min(0));
-                    PartitionCommand::Retime(Retime { basis, time, since, older_ms, newer_ms: by_ms }.into())
+                    RaftGroupCommand::Retime(Retime { basis, time, since, older_ms, newer_ms: by_ms }.into())
                 }
                 Step::StartFullCheckpoint => {
-                    partition.start_full_checkpoint();
+                    state.start_full_checkpoint();
                     blocks.clear();
                     continue;
                 }
                 Step::Save { budget } => {
                     // A backup takes the blocks so far, even in the middle of a checkpoint.
                     let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), WINDOW);
-                    let unsaved = partition.unsaved_blocks();
+                    let unsaved = state.unsaved_blocks();
                     blocks.iter().chain(&unsaved).for_each(|block: &Vec<u8>| loader.load(block).unwrap());
                     let copy = loader.finish().unwrap();
-                    prop_assert_eq!(copy.stats(), partition.stats());
-                    prop_assert!((0..KEYS).all(|key| value(&copy, key) == value(&partition, key)));
-                    prop_assert!(ids.iter().all(|id| copy.duplicate(id) == partition.duplicate(id)));
+                    prop_assert_eq!(copy.stats(), state.stats());
+                    prop_assert!((0..KEYS).all(|key| value(&copy, key) == value(&state, key)));
+                    prop_assert!(ids.iter().all(|id| copy.duplicate(id) == state.duplicate(id)));
 
-                    let slice = partition.checkpoint_slice(budget);
+                    let slice = state.checkpoint_slice(budget);
                     blocks.extend(slice.blocks);
                     let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), WINDOW);
                     blocks.iter().for_each(|block| loader.load(block).unwrap());
                     let loaded = loader.finish();
                     prop_assert_eq!(loaded.is_some(), slice.is_complete);
                     if let Some(loaded) = loaded {
-                        prop_assert_eq!(loaded.stats(), partition.stats());
-                        prop_assert!((0..KEYS).all(|key| value(&loaded, key) == value(&partition, key)));
-                        prop_assert!(ids.iter().all(|id| loaded.duplicate(id) == partition.duplicate(id)));
+                        prop_assert_eq!(loaded.stats(), state.stats());
+                        prop_assert!((0..KEYS).all(|key| value(&loaded, key) == value(&state, key)));
+                        prop_assert!(ids.iter().all(|id| loaded.duplicate(id) == state.duplicate(id)));
                         // It goes on from the same blocks, as after a restart.
-                        partition = loaded;
+                        state = loaded;
                     }
                     continue;
                 }
             };
             let entry = EntryBuilder::new(&command).finish(TimeBounds { earliest: now, latest: now });
-            partition.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
+            state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
             for (&key, expected) in &lasting {
-                prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&partition, key)));
+                prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&state, key)));
             }
         }
     }
@@ -159,7 +159,7 @@ proptest! {
     #[test]
     fn replicas_forget_the_same_ids(steps in prop::collection::vec((0..10, 0..8u64), 0..150)) {
         let minutes = |count: u64| Duration::from_secs(60 * count);
-        let mut replicas = [(); 2].map(|()| Partition::new(ID, Layout::new(512, None), minutes(2)));
+        let mut replicas = [(); 2].map(|()| RaftGroupState::new(ID, Layout::new(512, None), minutes(2)));
         let (mut blocks, mut ids, mut now) = (Vec::new(), Vec::new(), Timestamp(1 << 40));
         for (sequence, (kind, number)) in (0u64..).zip(steps) {
             let (digest, lifetime) = match kind {
@@ -184,7 +184,7 @@ proptest! {
                 }
                 6 | 7 => {
                     now = now + minutes(number) / 4;
-                    PartitionCommand::Sweep
+                    RaftGroupCommand::Sweep
                 }
                 _ => {
                     blocks.extend(replicas[0].checkpoint_slice(8 << (2 * number)).blocks);
@@ -193,7 +193,7 @@ proptest! {
                     if let Some(loaded) = loader.finish() {
                         replicas[0] = loaded;
                     }
-                    PartitionCommand::Sweep
+                    RaftGroupCommand::Sweep
                 }
             };
             let entry = Bytes::from(EntryBuilder::new(&command).finish(TimeBounds { earliest: now, latest: now }));

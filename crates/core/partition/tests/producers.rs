@@ -6,20 +6,20 @@ use kore_model::{
     Event, Layout, PRODUCERS_ID, RaftGroupId, StreamId, StreamPartition, Term, Timestamp,
 };
 use kore_partition::{
-    Attempt, BatchPart, ChangeRef, CheckpointLoader, Decide, EntryBuilder, KeyRef, Partition,
-    PartitionCommand, Priority, SessionId, SubBatch, SubBatchHeader, TimeBounds,
+    Attempt, BatchPart, ChangeRef, CheckpointLoader, Decide, EntryBuilder, KeyRef, Priority,
+    RaftGroupCommand, RaftGroupState, SessionId, SubBatch, SubBatchHeader, TimeBounds,
 };
 
 const ID: RaftGroupId = RaftGroupId(0);
 const TTL: Duration = Duration::from_secs(24 * 3600);
 
-fn apply(partition: &mut Partition, now: Timestamp, command: &PartitionCommand) {
+fn apply(state: &mut RaftGroupState, now: Timestamp, command: &RaftGroupCommand) {
     let entry = EntryBuilder::new(command).finish(TimeBounds { earliest: now, latest: now });
-    partition.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
+    state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
 }
 
 /// Puts the producer's row, with a record batch of this many events.
-fn produce(partition: &mut Partition, now: Timestamp, producer: u8, events: usize) {
+fn produce(state: &mut RaftGroupState, now: Timestamp, producer: u8, events: usize) {
     let attempt = Attempt { home: ID, term: Term(1), session: SessionId::HOME, sequence: now.0 };
     let (key, event) = (KeyRef { table: PRODUCERS_ID, bytes: &[producer] }, Event::default());
     let put = BatchPart::Write(key, ChangeRef::Put { value: &[0; 30], ttl: Some(TTL) });
@@ -32,29 +32,29 @@ fn produce(partition: &mut Partition, now: Timestamp, producer: u8, events: usiz
         votes: Ok(Default::default()),
         participants: Default::default(),
     };
-    apply(partition, now, &PartitionCommand::Decide(decide));
+    apply(state, now, &RaftGroupCommand::Decide(decide));
 }
 
-fn rows_left_next_day(mut partition: Partition) -> usize {
-    apply(&mut partition, Timestamp(1000) + TTL, &PartitionCommand::Sweep);
-    partition.stats().keys
+fn rows_left_next_day(mut state: RaftGroupState) -> usize {
+    apply(&mut state, Timestamp(1000) + TTL, &RaftGroupCommand::Sweep);
+    state.stats().keys
 }
 
 #[test]
 fn both_rows_expire_after_a_gap_has_replaced_only_one() {
-    let mut partition = Partition::new(ID, Layout::new(512, None), Duration::ZERO);
-    produce(&mut partition, Timestamp(1), 0, 1);
-    produce(&mut partition, Timestamp(2), 0, 0);
-    assert_eq!(rows_left_next_day(partition), 0);
+    let mut state = RaftGroupState::new(ID, Layout::new(512, None), Duration::ZERO);
+    produce(&mut state, Timestamp(1), 0, 1);
+    produce(&mut state, Timestamp(2), 0, 0);
+    assert_eq!(rows_left_next_day(state), 0);
 }
 
 #[test]
 fn both_rows_expire_at_a_replica_that_has_restarted() {
-    let mut partition = Partition::new(ID, Layout::new(512, None), Duration::ZERO);
+    let mut state = RaftGroupState::new(ID, Layout::new(512, None), Duration::ZERO);
     for now in 1..200 {
-        produce(&mut partition, Timestamp(now), (now * now % 23) as u8, 1);
+        produce(&mut state, Timestamp(now), (now * now % 23) as u8, 1);
     }
     let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), Duration::ZERO);
-    partition.unsaved_blocks().iter().for_each(|block| loader.load(block).unwrap());
-    assert_eq!([partition, loader.finish().unwrap()].map(rows_left_next_day), [0, 0]);
+    state.unsaved_blocks().iter().for_each(|block| loader.load(block).unwrap());
+    assert_eq!([state, loader.finish().unwrap()].map(rows_left_next_day), [0, 0]);
 }

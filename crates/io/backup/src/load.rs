@@ -6,7 +6,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use kore_model::{EndOffsets, EventLogId, EventsChange, Offset, RaftGroupId};
-use kore_partition::{CheckpointLoader, CutSummary, InFlight, Partition};
+use kore_partition::{CheckpointLoader, CutSummary, InFlight, RaftGroupState};
 
 use crate::copy::are_whole_batches;
 use crate::manifest::StreamBackup;
@@ -45,7 +45,7 @@ pub async fn verify(
 
 impl Verified {
     /// `state` may be of another layout than the backup's.
-    pub(crate) fn of(manifest: &Manifest, state: &Partition) -> Self {
+    pub(crate) fn of(manifest: &Manifest, state: &RaftGroupState) -> Self {
         let (stats, partitions) = (state.stats(), state.partitions());
         let copies = Vec::from_iter(manifest.streams_of(state.id(), state.layout()));
         // Each of the backup's states counts with its first partition.
@@ -83,7 +83,7 @@ pub(crate) async fn load_state(
     manifest: &Manifest,
     id: RaftGroupId,
     store: impl FnMut(EventsChange) -> Result<(), Error>,
-) -> Result<Partition, Error> {
+) -> Result<RaftGroupState, Error> {
     let backup = &manifest.groups[id.0 as usize];
     let damaged = |why: &str| Error::damaged(&manifest.name, format!("Raft group {id} {why}"));
     let mut loader =

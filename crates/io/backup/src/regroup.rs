@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use kore_groups::Reslotter;
 use kore_model::{EventsChange, Layout, RaftGroupId};
-use kore_partition::{Partition, RegroupError, Regrouped, regrouping_entries};
+use kore_partition::{RaftGroupState, RegroupError, Regrouped, regrouping_entries};
 
 use crate::settle::{Settlement, checked};
 use crate::{Error, Manifest, Repository, Verified};
@@ -29,9 +29,10 @@ impl Regrouping {
         manifest: &Manifest,
         (group, layout): (RaftGroupId, Layout),
         mut store: impl FnMut(EventsChange) -> Result<(), Error>,
-    ) -> Result<Partition, Error> {
+    ) -> Result<RaftGroupState, Error> {
         let old = manifest.settings.layout();
-        let mut state = Regrouped::new(Partition::new(group, layout, manifest.settings.id_window));
+        let mut state =
+            Regrouped::new(RaftGroupState::new(group, layout, manifest.settings.id_window));
         let mut slots = Reslotter::new(group, layout);
         for id in BTreeSet::from_iter(layout.partitions_of(group).map(|it| old.group_of(it))) {
             let source = self.0.load(repository, manifest, id, &mut store).await?;

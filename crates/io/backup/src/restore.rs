@@ -13,7 +13,7 @@ use kore_model::{
     EventLogId, EventsChange, NodeId, Offset, RaftGroupId, StreamId, Term, TierUpdate, TimeOrigin,
     Timestamp,
 };
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Hole, Wal, WalConfig};
 use object_store::ObjectStore;
 
@@ -143,7 +143,7 @@ impl<'a> Restore<'a> {
 
     /// Loads the group's state, and writes the events that are not in the base. Unless it is regrouped,
     /// the state is exactly a replica's, fence and all, so later entries apply as in the old cluster.
-    pub(crate) async fn load_group(&self, group: RaftGroupId) -> Result<Partition, Error> {
+    pub(crate) async fn load_group(&self, group: RaftGroupId) -> Result<RaftGroupState, Error> {
         let Self { repository, manifest, .. } = self;
         let store = |change| self.store_new_events(group, &self.streams, &change);
         match &self.regrouping {
@@ -153,7 +153,7 @@ impl<'a> Restore<'a> {
     }
 
     /// Writes the base's events, and all but the end of the group's checkpoint.
-    pub(crate) async fn begin_group(&self, state: &mut Partition) -> Result<Verified, Error> {
+    pub(crate) async fn begin_group(&self, state: &mut RaftGroupState) -> Result<Verified, Error> {
         let verified = Verified::of(self.manifest, state);
         for (log, copy) in self.manifest.streams_of(state.id(), self.map.layout()) {
             self.write_events(log, copy, state).await?;
@@ -163,7 +163,7 @@ impl<'a> Restore<'a> {
 
     /// Ends the group's checkpoint, and makes it and the events durable. A file must have no earlier
     /// end, because a peer that fetches it could stop there.
-    pub(crate) fn end_group(&self, state: &mut Partition) -> Result<(), Error> {
+    pub(crate) fn end_group(&self, state: &mut RaftGroupState) -> Result<(), Error> {
         // The old cluster may have accepted a gap after the cut, or regained its events after the base.
         for (log, copy) in self.manifest.streams_of(state.id(), self.map.layout()) {
             copy.gaps.iter().for_each(|gap| _ = state.accept_gap(log, gap.clone()));
@@ -180,7 +180,7 @@ impl<'a> Restore<'a> {
     }
 
     /// Writes the rows that have changed, or all to a new file if `is_fresh`. Returns their size.
-    pub(crate) fn save(&self, state: &mut Partition, is_fresh: bool) -> Result<usize, Error> {
+    pub(crate) fn save(&self, state: &mut RaftGroupState, is_fresh: bool) -> Result<usize, Error> {
         if is_fresh {
             state.start_full_checkpoint();
         }
@@ -233,7 +233,7 @@ impl<'a> Restore<'a> {
         &self,
         log @ EventLogId { stream, partition }: EventLogId,
         copy: &StreamBackup,
-        state: &mut Partition,
+        state: &mut RaftGroupState,
     ) -> Result<(), Error> {
         let group = state.id();
         let start = state.start_offset(log).unwrap_or_default().max(copy.start_at_cut);

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use kore_model::{EventsChange, RaftGroupId, ScannedRow, TableId};
-use kore_partition::{InFlight, Partition, settling_entries};
+use kore_partition::{InFlight, RaftGroupState, settling_entries};
 
 use crate::load::load_state;
 use crate::{Error, Manifest, Repository, Verified};
@@ -62,7 +62,7 @@ impl Settlement {
         manifest: &Manifest,
         group: RaftGroupId,
         mut store: impl FnMut(EventsChange) -> Result<(), Error>,
-    ) -> Result<Partition, Error> {
+    ) -> Result<RaftGroupState, Error> {
         let mut state = load_state(repository, manifest, group, &mut store).await?;
         for entry in &self.0[group.0 as usize] {
             let replayed = kore_node::replay(state.term(), entry.clone(), &mut state);

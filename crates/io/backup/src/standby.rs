@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::{EventLogId, EventsChange, RaftGroupId, Timestamp};
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 
 use crate::{Error, Manifest, Restore, Verified};
 
@@ -27,7 +27,7 @@ pub struct Standby<'a> {
 #[derive(Debug)]
 struct WarmGroup {
     /// It has the index that it has in the old cluster's log.
-    state: Partition,
+    state: RaftGroupState,
     /// The size of its checkpoint file, and the time of the cut at which that ends.
     file_bytes: usize,
     saved: Timestamp,

@@ -250,7 +250,7 @@ impl Client {
         let find = || {
             let catalog = &self.map().catalog;
             let stream = *catalog.stream(name)?;
-            catalog.raft_partition(&stream, partition).map(|_| stream)
+            catalog.cluster_partition(&stream, partition).map(|_| stream)
         };
         if find().is_err() {
             // A request for the partition waits until the map is known to be current.

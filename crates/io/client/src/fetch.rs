@@ -24,7 +24,7 @@ impl Client {
     /// `wait` in addition to the timeout. For continuous reading, [`Self::tail`] is cheaper.
     pub async fn fetch(&self, fetch: Fetch) -> Result<Page, Error> {
         self.stream_with(&fetch.stream, fetch.from.partition).await?;
-        let partition = raft_partition(&self.map(), &fetch)?;
+        let partition = cluster_partition(&self.map(), &fetch)?;
         let mut failure = NotAttempted::Unavailable { partition: Some(partition) };
         let page = self.fetch_anywhere(&fetch, &mut failure);
         let page = timeout(self.timeout.saturating_add(fetch.wait), page).await;
@@ -49,7 +49,7 @@ impl Client {
     ) -> Result<Page, Error> {
         let mut attempt_timeout = ATTEMPT_TIMEOUT;
         loop {
-            let group = self.map().group_of(raft_partition(&self.map(), fetch)?);
+            let group = self.map().group_of(cluster_partition(&self.map(), fetch)?);
             // A replica that is behind may still use this name for a stream that was dropped.
             let stream_id = fetch.stream_id.or(Some(self.map().catalog.stream(&fetch.stream)?.id));
             // A replica that was passed over may still answer first, as when it reads from the tier.
@@ -105,6 +105,6 @@ impl Client {
     }
 }
 
-fn raft_partition(map: &ClusterMap, fetch: &Fetch) -> Result<PartitionId, Invalid> {
-    map.catalog.raft_partition(map.catalog.stream(&fetch.stream)?, fetch.from.partition)
+fn cluster_partition(map: &ClusterMap, fetch: &Fetch) -> Result<PartitionId, Invalid> {
+    map.catalog.cluster_partition(map.catalog.stream(&fetch.stream)?, fetch.from.partition)
 }

@@ -96,7 +96,7 @@ impl<H: BrokerBackend> Broker<H> {
             request.topics.as_ref().map(|it| it.iter().map(|it| (&it.name, &it.partition_indexes)));
         let selection = selection(asked);
         let moving = |it: TopicPartition| {
-            let placement = map.placement(map.group_of(it.raft_partition))?;
+            let placement = map.placement(map.group_of(it.cluster_partition))?;
             let leaving = placement.leaving.iter().copied().map(broker_id);
             (!placement.leaving.is_empty()).then(|| {
                 OngoingPartitionReassignment::default()

@@ -74,13 +74,13 @@ impl<H: BrokerBackend> Broker<H> {
             // The end may cover records that were written since.
             return Err(Code::RequestTimedOut);
         }
-        let routing_key = self.routing_keys(map).of(topic_partition.raft_partition);
+        let routing_key = self.routing_keys(map).of(topic_partition.cluster_partition);
         let batch = start_offsets::delete_before(topic_partition.stream, routing_key, offset);
         let action = format!("delete {}/{} before {offset}", topic.name, topic_partition.partition);
         let needed = Permission::stream(Right::Admin, topic.name);
         match self.backend.commit_as_admin(needed, action, batch, TIMEOUT).await {
             Response::Final(Ok(_)) => {
-                let replicas = live_replicas(map, topic_partition.raft_partition);
+                let replicas = live_replicas(map, topic_partition.cluster_partition);
                 join_all(replicas.map(|it| self.backend.catch_up_replica(&topic_partition, it)))
                     .await;
                 Ok(self.backend.retained_offsets(&topic_partition).start.max(offset))

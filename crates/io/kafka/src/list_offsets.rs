@@ -97,7 +97,7 @@ impl<H: BrokerBackend> Broker<H> {
                 Err(Code::NotLeaderOrFollower)
             }
             EARLIEST => Ok(Some((self.earliest(&topic_partition).await?, None))),
-            _ if self.backend.leader(topic_partition.raft_partition).is_none() => {
+            _ if self.backend.leader(topic_partition.cluster_partition).is_none() => {
                 Err(Code::NotLeaderOrFollower)
             }
             LATEST => Ok(Some((self.end_offset(&topic_partition).await?, None))),

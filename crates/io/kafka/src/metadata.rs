@@ -54,13 +54,13 @@ impl<H: BrokerBackend> Broker<H> {
             }),
         }
         let known: Vec<_> = known.into_iter().unique_by(|topic| topic.stream.id).collect();
-        let mut raft_partitions = BTreeSet::new();
+        let mut cluster_partitions = BTreeSet::new();
         for topic in &known {
-            if raft_partitions.len() < map.catalog.partitions as usize {
-                raft_partitions.extend(topic.topic_partitions().map(|it| it.raft_partition));
+            if cluster_partitions.len() < map.catalog.partitions as usize {
+                cluster_partitions.extend(topic.topic_partitions().map(|it| it.cluster_partition));
             }
         }
-        let leaders = self.leaders(&map, raft_partitions).await;
+        let leaders = self.leaders(&map, cluster_partitions).await;
         let described = (0..known.len()).map(|at| {
             let is_asked = request.include_topic_authorized_operations;
             let operations = self.operations(is_asked, Scope::Stream, known[at].name);
@@ -145,12 +145,12 @@ fn unknown(asked: &MetadataRequestTopic, code: Code) -> MetadataResponseTopic {
 }
 
 fn describe(map: &ClusterMap, topic: Topic, leaders: &Leaders) -> MetadataResponseTopic {
-    let partition = |TopicPartition { partition, raft_partition, .. }| {
-        let placement = map.placement(map.group_of(raft_partition));
+    let partition = |TopicPartition { partition, cluster_partition, .. }| {
+        let placement = map.placement(map.group_of(cluster_partition));
         let all =
             placement.iter().flat_map(|it| &it.replicas).copied().map(broker_id).collect_vec();
-        let live = live_replicas(map, raft_partition).map(broker_id).collect_vec();
-        let leader = leaders.get(&raft_partition).copied().map(broker_id);
+        let live = live_replicas(map, cluster_partition).map(broker_id).collect_vec();
+        let leader = leaders.get(&cluster_partition).copied().map(broker_id);
         MetadataResponsePartition::default()
             .with_partition_index(partition.0 as i32)
             .with_error_code(leader.map_or(Code::LeaderNotAvailable.code(), |_| 0))

@@ -23,7 +23,7 @@ pub struct TopicPartition {
     pub stream: StreamId,
     pub partition: StreamPartition,
     /// The Raft partition that stores its events.
-    pub raft_partition: PartitionId,
+    pub cluster_partition: PartitionId,
 }
 
 /// A stream in the cluster map, seen as a topic.
@@ -68,13 +68,13 @@ impl<'a> Topic<'a> {
 
     pub fn topic_partition(&self, partition: i32) -> Result<TopicPartition, Code> {
         let partition = StreamPartition(partition as u32);
-        let raft_partition = self.map.catalog.raft_partition(self.stream, partition);
-        let raft_partition = raft_partition.map_err(|_| Code::UnknownTopicOrPartition)?;
+        let cluster_partition = self.map.catalog.cluster_partition(self.stream, partition);
+        let cluster_partition = cluster_partition.map_err(|_| Code::UnknownTopicOrPartition)?;
         Ok(TopicPartition {
             name: self.name.clone(),
             stream: self.stream.id,
             partition,
-            raft_partition,
+            cluster_partition,
         })
     }
 
@@ -93,11 +93,11 @@ impl TopicPartition {
     }
 
     pub fn log(&self) -> EventLogId {
-        EventLogId { stream: self.stream, partition: self.raft_partition }
+        EventLogId { stream: self.stream, partition: self.cluster_partition }
     }
 
     pub(crate) fn is_held_by(&self, node: NodeId, map: &ClusterMap) -> bool {
-        map.placement(map.group_of(self.raft_partition))
+        map.placement(map.group_of(self.cluster_partition))
             .is_some_and(|placement| placement.is_held_by(node))
     }
 }

@@ -118,8 +118,8 @@ pub enum Error {
     Storage(#[from] kore_storage::Error),
     #[error("cannot replay the write-ahead log at position {position}: {cause}")]
     Replay { position: u64, cause: kore_node::Corrupt },
-    #[error("the checkpoint of partition {partition} cannot be loaded: {cause}")]
-    Checkpoint { partition: RaftGroupId, cause: kore_node::Corrupt },
+    #[error("the checkpoint of Raft group {group} cannot be loaded: {cause}")]
+    Checkpoint { group: RaftGroupId, cause: kore_node::Corrupt },
     #[error("the map that was saved with the checkpoints cannot be loaded: {0}")]
     SavedMap(kore_node::Corrupt),
     #[error("cannot use --tier: {0}")]

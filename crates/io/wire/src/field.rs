@@ -45,5 +45,5 @@ pub fn group(partition: Option<u32>) -> GroupId {
 }
 
 pub fn group_number(group: GroupId) -> Option<u32> {
-    group.data_group().map(|partition| partition.0)
+    group.data_group().map(|raft_group| raft_group.0)
 }

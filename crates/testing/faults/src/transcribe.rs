@@ -73,7 +73,8 @@ pub fn batch(batch: &Batch, catalog: &Catalog) -> record::Batch {
     for append in &batch.events {
         let stream = &catalog.streams[&append.stream];
         let partition = stream.partition_of(append);
-        partitions.extend(catalog.raft_partition(stream, partition).map(|partition| partition.0));
+        partitions
+            .extend(catalog.cluster_partition(stream, partition).map(|partition| partition.0));
         events.push((log(&append.stream, partition), event_label(&append.event)));
     }
     record::Batch {

@@ -9,7 +9,7 @@ use kore_model::{
     Add, Event, NodeId, Offset, PartitionId, RaftGroupId, StreamId, TableId, Term, Timestamp,
 };
 use kore_partition::{
-    BatchPart, ChangeRef, EntryBuilder, KeyRef, PartitionCommand, SubBatchHeader, TimeBounds,
+    BatchPart, ChangeRef, EntryBuilder, KeyRef, RaftGroupCommand, SubBatchHeader, TimeBounds,
 };
 use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, MemoryDisk, Wal, WalConfig};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,7 +29,7 @@ pub fn entries() -> Vec<String> {
     ];
     let mut sub_batch = Vec::new();
     SubBatchHeader::default().encode(&parts, kore_partition::AddLocking::Shared, &mut sub_batch);
-    let entry = EntryBuilder::new(&PartitionCommand::Expire).finish(time);
+    let entry = EntryBuilder::new(&RaftGroupCommand::Expire).finish(time);
     vec![line("an entry", &entry), line("a sub-batch", &sub_batch)]
 }
 

@@ -56,8 +56,8 @@ fn fill() -> Result<MemoryDisk> {
     for round in 0..ROUNDS {
         let bytes = Bytes::from(vec![round as u8; 50 * round as usize]);
         wal.flush(&[bytes.clone(), "chunk".into()])?;
-        let (partition, fresh) = (RaftGroupId(round as u32 % 2), round < 2);
-        checkpoints.save(partition, fresh, std::slice::from_ref(&bytes), round % 3 == 0)?;
+        let (group, fresh) = (RaftGroupId(round as u32 % 2), round < 2);
+        checkpoints.save(group, fresh, std::slice::from_ref(&bytes), round % 3 == 0)?;
         let event = Event::new("key", bytes.slice(..bytes.len() / 4));
         events.append(STREAM, PARTITION, Offset(round), Timestamp(round), &[event])?;
         if round % 3 == 0 {
@@ -110,11 +110,11 @@ fn use_log(disk: Arc<MemoryDisk>) -> Result<()> {
 
 fn use_checkpoints(disk: Arc<MemoryDisk>) -> Result<()> {
     let checkpoints = Checkpoints::open(disk)?;
-    for partition in checkpoints.partitions() {
-        let loaded: Vec<_> = checkpoints.load(partition)?.collect::<Result<_>>()?;
-        let read = checkpoints.read(partition, None, usize::MAX)?;
+    for group in checkpoints.groups() {
+        let loaded: Vec<_> = checkpoints.load(group)?.collect::<Result<_>>()?;
+        let read = checkpoints.read(group, None, usize::MAX)?;
         assert_eq!(read.map(|(blocks, _)| blocks), Some(loaded));
-        checkpoints.save(partition, false, &["more".into()], true)?;
+        checkpoints.save(group, false, &["more".into()], true)?;
     }
     Ok(())
 }

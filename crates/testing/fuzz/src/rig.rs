@@ -183,9 +183,9 @@ impl Rig {
             let (node, effects) = (&mut self.nodes[index], &mut Vec::new());
             node.workers = workers(NodeId(index as u32 + 1), count, incarnation, disk);
             (node.unsealed, node.leaders) = (node.checkpoints.clone(), 0);
-            for (&partition, blocks) in &node.checkpoints {
-                let worker = &mut node.workers[WorkerId::of(partition.into(), SHARDS).0];
-                worker.load(partition, blocks.iter().cloned(), effects).expect("it wrote them");
+            for (&group, blocks) in &node.checkpoints {
+                let worker = &mut node.workers[WorkerId::of(group.into(), SHARDS).0];
+                worker.load(group, blocks.iter().cloned(), effects).expect("it wrote them");
             }
             for (&position, chunk) in &node.log {
                 let replay =
@@ -252,22 +252,18 @@ impl Rig {
                     end: WalPosition(position + bytes),
                 });
             }
-            Effect::Checkpoint { partition, task: CheckpointTask::Reserve { .. } } => {
-                let reserved = Input::CheckpointWritten { partition };
+            Effect::Checkpoint { group, task: CheckpointTask::Reserve { .. } } => {
+                let reserved = Input::CheckpointWritten { group };
                 self.pending_inputs.push_back((index, worker, reserved));
             }
             Effect::Checkpoint {
-                partition,
+                group,
                 task: CheckpointTask::Write { fresh, blocks, end_offsets: seal, .. },
             } => {
-                let file = node.unsealed.entry(partition).or_default();
+                let file = node.unsealed.entry(group).or_default();
                 file.splice(if fresh { 0 } else { file.len() }.., blocks);
-                node.checkpoints.extend(seal.map(|_| (partition, file.clone())));
-                self.pending_inputs.push_back((
-                    index,
-                    worker,
-                    Input::CheckpointWritten { partition },
-                ));
+                node.checkpoints.extend(seal.map(|_| (group, file.clone())));
+                self.pending_inputs.push_back((index, worker, Input::CheckpointWritten { group }));
             }
             Effect::Events(EventsChange::Publish { stream, partition, first, time, events }) => {
                 let (mut bytes, end) = (Vec::new(), Offset(first.0 + events.len() as u64));

@@ -4,7 +4,7 @@
 use kore_control::{DiskId, MetadataChange, MetadataProposal, frozen};
 use kore_model::{Layout, NodeId, RaftGroupId};
 use kore_node::{DiskState, Incarnation, WalPosition};
-use kore_partition::{CheckpointLoader, PartitionCommand};
+use kore_partition::{CheckpointLoader, RaftGroupCommand};
 use kore_server::formats::Identity;
 
 use crate::batches;
@@ -17,7 +17,7 @@ pub fn run(bytes: &[u8]) {
     replay(bytes);
     let header = [bytes.len() as u32, crc_fast::crc32_iscsi(bytes)].map(u32::to_le_bytes);
     replay(&[header.as_flattened(), bytes].concat());
-    _ = postcard::from_bytes::<PartitionCommand>(bytes);
+    _ = postcard::from_bytes::<RaftGroupCommand>(bytes);
     _ = CheckpointLoader::new(RaftGroupId(0), Layout::new(4, Some(2)), ID_WINDOW).load(bytes);
     kore_node::stored_entries(bytes).for_each(drop);
     _ = Identity::decode(bytes);

@@ -190,9 +190,9 @@ impl Workers {
             }
             Effect::Write(chunk) => self.write(at, chunk.len() as u64),
             Effect::Checkpoint {
-                partition,
+                group: raft_group,
                 task: CheckpointTask::Write { .. } | CheckpointTask::Reserve { .. },
-            } => self.drivers[at].inputs.push(Input::CheckpointWritten { partition }),
+            } => self.drivers[at].inputs.push(Input::CheckpointWritten { group: raft_group }),
             Effect::Leader { group, leader: Some(leader), .. } => {
                 if let Some(group) = group.data_group() {
                     self.leaders[group.0 as usize] = leader;

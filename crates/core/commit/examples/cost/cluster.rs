@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
 use kore_model::{Batch, Instant, RaftGroupId, Response, Term, Timestamp};
 use kore_partition::{
-    ApplyRole, EntryBuilder, Partition, PartitionCommand, ReadTime, RowKey, TimeBounds,
+    ApplyRole, EntryBuilder, RaftGroupCommand, RaftGroupState, ReadTime, RowKey, TimeBounds,
 };
 
 use crate::orders::{CATALOG, TABLE, hot_partition};
@@ -22,16 +22,16 @@ const ROUNDS_PER_SWEEP: usize = 100;
 
 pub struct Cluster {
     rounds: usize,
-    leaders: Vec<PartitionLeader>,
-    followers: [Vec<Partition>; 2],
+    leaders: Vec<RaftGroupLeader>,
+    followers: [Vec<RaftGroupState>; 2],
     actions: Vec<TxnAction<()>>,
     /// For the hot partition, and for the others.
     inboxes: [Vec<u8>; 2],
     hot: RaftGroupId,
 }
 
-struct PartitionLeader {
-    partition: Partition,
+struct RaftGroupLeader {
+    state: RaftGroupState,
     leader: TxnLeader<()>,
     builder: Option<EntryBuilder>,
 }
@@ -45,13 +45,13 @@ struct Work {
     ticks: Vec<RaftGroupId>,
 }
 
-impl PartitionLeader {
-    fn propose(&mut self, command: PartitionCommand) {
+impl RaftGroupLeader {
+    fn propose(&mut self, command: RaftGroupCommand) {
         let command = match command {
-            PartitionCommand::Prepare { attempt, priority, sub_batch }
-                if !self.partition.needs_checked_time(&sub_batch) =>
+            RaftGroupCommand::Prepare { attempt, priority, sub_batch }
+                if !self.state.needs_checked_time(&sub_batch) =>
             {
-                PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch }
+                RaftGroupCommand::UncheckedPrepare { attempt, priority, sub_batch }
             }
             other => other,
         };
@@ -66,9 +66,9 @@ impl Cluster {
     pub fn new() -> Self {
         let partitions = || (0..*GROUPS).map(|id| open(RaftGroupId(id)));
         let (now, mut actions) = (Instant::default(), Vec::new());
-        let leader = |partition| {
-            let cx = &mut TxnContext { now, partition: &partition, actions: &mut actions };
-            PartitionLeader { leader: TxnLeader::new(TERM, cx), partition, builder: None }
+        let leader = |state| {
+            let cx = &mut TxnContext { now, state: &state, actions: &mut actions };
+            RaftGroupLeader { leader: TxnLeader::new(TERM, cx), state, builder: None }
         };
         let leaders = partitions().map(leader).collect();
         let followers = [partitions().collect(), partitions().collect()];
@@ -119,11 +119,10 @@ impl Cluster {
         }
         let due = self.rounds % ROUNDS_PER_CHECKPOINT as usize;
         let followers = self.followers.iter_mut().filter_map(|replicas| replicas.get_mut(due));
-        let replicas =
-            followers.chain(self.leaders.get_mut(due).map(|leader| &mut leader.partition));
-        for partition in replicas {
+        let replicas = followers.chain(self.leaders.get_mut(due).map(|leader| &mut leader.state));
+        for state in replicas {
             accounts.charge(Account::Checkpoints, || {
-                while !partition.checkpoint_slice(256 << 10).is_complete {}
+                while !state.checkpoint_slice(256 << 10).is_complete {}
             });
         }
     }
@@ -131,10 +130,10 @@ impl Cluster {
     fn get_status(&self, batch: &Batch) {
         let key = &batch.writes[1].key;
         let group = CATALOG.layout().group_of(CATALOG.partition_of_key(&key.bytes));
-        let partition = &self.leaders[group.0 as usize].partition;
+        let state = &self.leaders[group.0 as usize].state;
         let key = RowKey { table: TABLE, bytes: key.bytes.clone() };
         let time = ReadTime { now: self.time(), ..ReadTime::default() };
-        black_box(partition.get(&key, partition.position(), time));
+        black_box(state.get(&key, state.position(), time));
     }
 
     fn lead(&mut self, Work { plans, messages, entries, ticks }: Work) {
@@ -150,29 +149,29 @@ impl Cluster {
             self.act(to, |leader, cx| leader.receive(from, message, reads, cx));
         }
         for (id, entry) in entries {
-            let (PartitionLeader { partition, leader, .. }, actions) =
+            let (RaftGroupLeader { state, leader, .. }, actions) =
                 (&mut self.leaders[id.0 as usize], &mut self.actions);
-            let observe = |output, partition: &Partition| {
-                leader.observe(output, &mut TxnContext { now, partition, actions });
+            let observe = |output, state: &RaftGroupState| {
+                leader.observe(output, &mut TxnContext { now, state, actions });
             };
-            partition.apply(TERM, &entry, observe).expect("we wrote it");
+            state.apply(TERM, &entry, observe).expect("we wrote it");
             self.carry_out(id);
         }
         for id in ticks {
             let sweeps = (self.rounds + id.0 as usize).is_multiple_of(ROUNDS_PER_SWEEP);
             self.act(id, |leader, cx| {
                 leader.tick(cx);
-                if sweeps && cx.partition.has_expired(time) {
-                    cx.actions.push(TxnAction::Propose(PartitionCommand::Sweep));
+                if sweeps && cx.state.has_expired(time) {
+                    cx.actions.push(TxnAction::Propose(RaftGroupCommand::Sweep));
                 }
             });
         }
     }
 
     fn act(&mut self, id: RaftGroupId, deed: impl FnOnce(&mut TxnLeader<()>, &mut TxnContext<()>)) {
-        let (now, PartitionLeader { partition, leader, .. }) =
+        let (now, RaftGroupLeader { state, leader, .. }) =
             (self.now(), &mut self.leaders[id.0 as usize]);
-        deed(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
+        deed(leader, &mut TxnContext { now, state, actions: &mut self.actions });
         self.carry_out(id);
     }
 
@@ -197,8 +196,8 @@ impl Cluster {
     }
 }
 
-fn open(id: RaftGroupId) -> Partition {
-    let mut partition = Partition::new(id, CATALOG.layout(), *LIFETIME);
-    partition.apply_empty(TERM);
-    partition
+fn open(id: RaftGroupId) -> RaftGroupState {
+    let mut state = RaftGroupState::new(id, CATALOG.layout(), *LIFETIME);
+    state.apply_empty(TERM);
+    state
 }

@@ -234,10 +234,10 @@ fn a_flooded_partition_leaves_room_for_the_others_of_its_raft_group() {
     use kore_model::{Catalog, Instant, PartitionId, Term, Timestamp};
 
     let catalog = Catalog { raft_groups: Some(1), ..CATALOG.clone() };
-    let partition =
-        &kore_partition::Partition::new(HOME, catalog.layout(), Duration::from_secs(60));
+    let state =
+        &kore_partition::RaftGroupState::new(HOME, catalog.layout(), Duration::from_secs(60));
     let (now, actions) = (Instant::default(), &mut Vec::new());
-    let cx = &mut TxnContext { now, partition, actions };
+    let cx = &mut TxnContext { now, state, actions };
     let mut leader = TxnLeader::new(Term(0), cx);
     let mut is_admitted = |home, number| {
         let id = RequestId::Generated(GeneratedId::new(Timestamp(0), home, number));

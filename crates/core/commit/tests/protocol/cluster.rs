@@ -10,7 +10,7 @@ use std::time::Duration;
 use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
 use kore_model::{Event, Instant, Layout, Offset, RaftGroupId, Response, Term, Timestamp};
 use kore_partition::{
-    ApplyOutput, Decision, EntryBuilder, PartResults, Partition, PartitionCommand, TimeBounds,
+    ApplyOutput, Decision, EntryBuilder, PartResults, RaftGroupCommand, RaftGroupState, TimeBounds,
 };
 
 pub const PARTITIONS: u32 = 4;
@@ -45,9 +45,9 @@ pub enum ClusterOutput {
 /// One leader, with its partition's state.
 #[derive(Clone, Debug, Hash)]
 pub struct Replica {
-    pub partition: Partition,
+    pub state: RaftGroupState,
     /// Proposed and not committed. A deposed leader's never will be.
-    pub tail: VecDeque<PartitionCommand>,
+    pub tail: VecDeque<RaftGroupCommand>,
     leader: TxnLeader<Caller>,
 }
 
@@ -64,13 +64,13 @@ impl Cluster {
         let mut cluster =
             Self { now: Duration::ZERO, leaders: BTreeMap::new(), outputs: Vec::new() };
         partitions().for_each(|id| {
-            cluster.open_term(Partition::new(id, Layout::new(512, None), ID_WINDOW))
+            cluster.open_term(RaftGroupState::new(id, Layout::new(512, None), ID_WINDOW))
         });
         cluster
     }
 
-    pub fn leader(&self, partition: RaftGroupId) -> &Replica {
-        &self.leaders[&LeaderId::Leader(partition)]
+    pub fn leader(&self, group: RaftGroupId) -> &Replica {
+        &self.leaders[&LeaderId::Leader(group)]
     }
 
     pub fn time(&self) -> Timestamp {
@@ -101,20 +101,20 @@ impl Cluster {
         self.act(leader_id, TxnLeader::tick);
     }
 
-    pub fn propose(&mut self, partition: RaftGroupId, command: PartitionCommand) {
-        self.replica(LeaderId::Leader(partition)).tail.push_back(command);
+    pub fn propose(&mut self, group: RaftGroupId, command: RaftGroupCommand) {
+        self.replica(LeaderId::Leader(group)).tail.push_back(command);
     }
 
     /// Commits and applies the next command, if there is one.
-    pub fn commit(&mut self, partition: RaftGroupId) -> Option<PartitionCommand> {
-        let leader_id = LeaderId::Leader(partition);
-        let command = self.leader(partition).tail.front()?.clone();
+    pub fn commit(&mut self, group: RaftGroupId) -> Option<RaftGroupCommand> {
+        let leader_id = LeaderId::Leader(group);
+        let command = self.leader(group).tail.front()?.clone();
         self.replica(leader_id).tail.pop_front();
         let time_bounds = self.time_bounds();
-        let outputs = apply(&mut self.replica(leader_id).partition, &command, time_bounds);
-        self.check_offsets_assigned(&self.leader(partition).partition, &command);
+        let outputs = apply(&mut self.replica(leader_id).state, &command, time_bounds);
+        self.check_offsets_assigned(&self.leader(group).state, &command);
         for output in outputs {
-            self.publish(partition, &output);
+            self.publish(group, &output);
             self.act(leader_id, |leader, cx| leader.observe(output, cx));
         }
         Some(command)
@@ -122,33 +122,33 @@ impl Cluster {
 
     /// Begins a new term, whose leader has the first `kept` commands of the tail. The old leader
     /// lives on, and sees none of them commit.
-    pub fn elect(&mut self, partition: RaftGroupId, kept: usize) {
-        let old = Arc::clone(&self.leaders[&LeaderId::Leader(partition)]);
-        let mut state = old.partition.clone();
+    pub fn elect(&mut self, group: RaftGroupId, kept: usize) {
+        let old = Arc::clone(&self.leaders[&LeaderId::Leader(group)]);
+        let mut state = old.state.clone();
         for command in old.tail.iter().take(kept) {
             let outputs = apply(&mut state, command, self.time_bounds());
             self.check_offsets_assigned(&state, command);
-            outputs.iter().for_each(|output| self.publish(partition, output));
+            outputs.iter().for_each(|output| self.publish(group, output));
         }
-        self.leaders.insert(LeaderId::Deposed(partition), old);
+        self.leaders.insert(LeaderId::Deposed(group), old);
         self.open_term(state);
     }
 
     /// The deposed leader hears of the new term.
-    pub fn resign(&mut self, partition: RaftGroupId) {
-        self.act(LeaderId::Deposed(partition), |leader, cx| leader.clone().resign(None, cx));
-        self.leaders.remove(&LeaderId::Deposed(partition));
+    pub fn resign(&mut self, group: RaftGroupId) {
+        self.act(LeaderId::Deposed(group), |leader, cx| leader.clone().resign(None, cx));
+        self.leaders.remove(&LeaderId::Deposed(group));
     }
 
     /// A participant that has lost its intent answers an AssignOffsets with no offsets, and another
     /// participant's offsets would hide that. Check that it happens only after home has logged its
     /// Complete, when it is harmless.
-    fn check_offsets_assigned(&self, participant: &Partition, applied: &PartitionCommand) {
-        if let PartitionCommand::Resolve { attempt, position, decision }
-        | PartitionCommand::TtlResolve { attempt, position, decision, .. } = applied
+    fn check_offsets_assigned(&self, participant: &RaftGroupState, applied: &RaftGroupCommand) {
+        if let RaftGroupCommand::Resolve { attempt, position, decision }
+        | RaftGroupCommand::TtlResolve { attempt, position, decision, .. } = applied
             && *decision == Decision::AssignOffsets
         {
-            let record = self.leader(attempt.home).partition.record(*attempt);
+            let record = self.leader(attempt.home).state.record(*attempt);
             let offsets = participant.applied_intent_position(*attempt);
             let is_applied = offsets.is_some_and(|at| position.is_none_or(|named| named == at));
             let is_awaited = record.is_some_and(|record| record.is_awaiting_offsets());
@@ -156,15 +156,13 @@ impl Cluster {
         }
     }
 
-    fn open_term(&mut self, mut partition: Partition) {
-        let (id, term) = (partition.id(), Term(partition.term().0 + 1));
-        partition.apply_empty(term);
+    fn open_term(&mut self, mut state: RaftGroupState) {
+        let (id, term) = (state.id(), Term(state.term().0 + 1));
+        state.apply_empty(term);
         let (now, mut actions) = (self.instant(), Vec::new());
-        let leader = TxnLeader::new(
-            term,
-            &mut TxnContext { now, partition: &partition, actions: &mut actions },
-        );
-        let replica = Replica { partition, tail: VecDeque::new(), leader };
+        let leader =
+            TxnLeader::new(term, &mut TxnContext { now, state: &state, actions: &mut actions });
+        let replica = Replica { state, tail: VecDeque::new(), leader };
         self.leaders.insert(LeaderId::Leader(id), Arc::new(replica));
         self.execute(LeaderId::Leader(id), actions);
     }
@@ -175,8 +173,8 @@ impl Cluster {
         call: impl FnOnce(&mut TxnLeader<Caller>, &mut TxnContext<Caller>),
     ) {
         let (now, mut actions) = (self.instant(), Vec::new());
-        let Replica { partition, leader, .. } = self.replica(leader_id);
-        call(leader, &mut TxnContext { now, partition, actions: &mut actions });
+        let Replica { state, leader, .. } = self.replica(leader_id);
+        call(leader, &mut TxnContext { now, state, actions: &mut actions });
         self.execute(leader_id, actions);
     }
 
@@ -202,9 +200,9 @@ impl Cluster {
         }
     }
 
-    fn publish(&mut self, partition: RaftGroupId, output: &ApplyOutput) {
+    fn publish(&mut self, group: RaftGroupId, output: &ApplyOutput) {
         if let ApplyOutput::Published { offset, event, .. } = output {
-            self.outputs.push(ClusterOutput::Published(partition, *offset, event.clone()));
+            self.outputs.push(ClusterOutput::Published(group, *offset, event.clone()));
         }
     }
 
@@ -226,23 +224,23 @@ pub fn partitions() -> impl Iterator<Item = RaftGroupId> {
 }
 
 fn apply(
-    partition: &mut Partition,
-    command: &PartitionCommand,
+    state: &mut RaftGroupState,
+    command: &RaftGroupCommand,
     time_bounds: TimeBounds,
 ) -> Vec<ApplyOutput> {
     // A partition tolerates these, because a trusted disk may have lost entries. No disk does here.
     match command {
-        PartitionCommand::Resolve { attempt, position, decision: Decision::Abort } => {
-            let offsets = partition.applied_intent_position(*attempt);
+        RaftGroupCommand::Resolve { attempt, position, decision: Decision::Abort } => {
+            let offsets = state.applied_intent_position(*attempt);
             let is_hit = offsets.is_some_and(|at| position.is_none_or(|named| named == at));
             assert!(!is_hit, "{attempt} had committed");
         }
-        PartitionCommand::Complete { attempt, offsets } => {
+        RaftGroupCommand::Complete { attempt, offsets } => {
             assert_ne!(*offsets, PartResults::default(), "{attempt} was completed with no offsets");
         }
         _ => {}
     }
     let (entry, mut outputs) = (EntryBuilder::new(command).finish(time_bounds).into(), Vec::new());
-    partition.apply(partition.term(), &entry, |output, _| outputs.push(output)).unwrap();
+    state.apply(state.term(), &entry, |output, _| outputs.push(output)).unwrap();
     outputs
 }

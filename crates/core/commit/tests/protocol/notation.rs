@@ -48,10 +48,10 @@ pub fn partition_of(word: &str) -> Result<RaftGroupId> {
 
 /// The word, behind a number that takes it to its partition.
 pub fn routed(word: &str) -> Result<Bytes> {
-    let partition = partition_of(word)?;
+    let group = partition_of(word)?;
     let mut keys = (0..100).map(|number| Bytes::from(format!("{number}/{word}")));
     Ok(keys
-        .find(|key| CATALOG.layout().group_of(CATALOG.partition_of_key(key)) == partition)
+        .find(|key| CATALOG.layout().group_of(CATALOG.partition_of_key(key)) == group)
         .ok_or("no such partition")?)
 }
 
@@ -65,7 +65,7 @@ fn table_of(word: &str) -> &'static str {
 
 fn with_part(mut batch: Batch, part: &str) -> Result<Batch> {
     let key = |word| routed(word).map(|bytes| Key::new(table_of(word), bytes));
-    let stream_partition = |word| partition_of(word).map(|partition| StreamPartition(partition.0));
+    let stream_partition = |word| partition_of(word).map(|group| StreamPartition(group.0));
     Ok(match *part.split_whitespace().collect::<Vec<_>>() {
         ["if", word, "absent"] => batch.expect(key(word)?, Expect::Absent),
         ["if", word, "present"] => batch.expect(key(word)?, Expect::Present),

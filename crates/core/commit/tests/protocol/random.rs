@@ -17,8 +17,8 @@ use kore_model::{
     RequestId, Response, Timestamp, UnknownOutcome, Version, WriteResult, limits,
 };
 use kore_partition::{
-    AddLocking, ApplyOutput, CheckpointLoader, DecideResult, EntryBuilder, LocalRead, Partition,
-    PartitionCommand, TimeBounds,
+    AddLocking, ApplyOutput, CheckpointLoader, DecideResult, EntryBuilder, LocalRead,
+    RaftGroupCommand, RaftGroupState, TimeBounds,
 };
 use kore_time::legacy::Retime;
 use kore_time::{LateRows, StopLength, TimeBasis, TimeDoubt};
@@ -57,7 +57,7 @@ struct Call {
 
 /// A replica that applies its leader's log, and restarts from its checkpoints.
 struct Follower {
-    partition: Partition,
+    state: RaftGroupState,
     blocks: Vec<Vec<u8>>,
 }
 
@@ -91,7 +91,7 @@ impl Run {
     fn new(seed: u64) -> Self {
         let cluster = Cluster::new();
         let follower =
-            |id| Follower { partition: cluster.leader(id).partition.clone(), blocks: Vec::new() };
+            |id| Follower { state: cluster.leader(id).state.clone(), blocks: Vec::new() };
         Self {
             rng: SmallRng::seed_from_u64(seed),
             followers: partitions().map(follower).collect(),
@@ -141,7 +141,7 @@ impl Run {
             }
             75..95 => {
                 let sweep =
-                    if is_raised { PartitionCommand::Sweep } else { PartitionCommand::Expire };
+                    if is_raised { RaftGroupCommand::Sweep } else { RaftGroupCommand::Expire };
                 self.cluster.propose(at, sweep);
             }
             95..98 => {
@@ -154,12 +154,12 @@ impl Run {
                 let basis = TimeBasis { doubt, late, ..TimeBasis::default() };
                 let newer_ms = self.rng.random_range(0..500);
                 let retime = Retime { basis, time, since, older_ms: 0, newer_ms };
-                self.cluster.propose(at, PartitionCommand::Retime(retime.into()));
+                self.cluster.propose(at, RaftGroupCommand::Retime(retime.into()));
             }
             98 if step > STEPS * 3 / 4 => {
                 let dropped = [Collection::Table(TABLE), Collection::Stream(STREAM)];
                 let dropped = *dropped.choose(&mut self.rng).unwrap();
-                self.cluster.propose(at, PartitionCommand::Drop(dropped));
+                self.cluster.propose(at, RaftGroupCommand::Drop(dropped));
             }
             99..140 => self.checkpoint(at),
             140..180 => self.get(),
@@ -285,16 +285,16 @@ impl Run {
         let kept = self.rng.random_range(0..=tail.len());
         self.cluster.elect(at, kept);
         tail.iter().take(kept).for_each(|command| self.follow(at, command));
-        let term = self.cluster.leader(at).partition.term();
-        self.followers[at.0 as usize].partition.apply_empty(term);
+        let term = self.cluster.leader(at).state.term();
+        self.followers[at.0 as usize].state.apply_empty(term);
     }
 
     /// Applies the command at the follower, and notes what it did.
-    fn follow(&mut self, at: RaftGroupId, command: &PartitionCommand) {
+    fn follow(&mut self, at: RaftGroupId, command: &RaftGroupCommand) {
         let now = self.cluster.time();
         let entry = EntryBuilder::new(command).finish(TimeBounds { earliest: now, latest: now });
-        let (partition, mut outputs) = (&mut self.followers[at.0 as usize].partition, Vec::new());
-        partition.apply(partition.term(), &entry.into(), |it, _| outputs.push(it)).unwrap();
+        let (state, mut outputs) = (&mut self.followers[at.0 as usize].state, Vec::new());
+        state.apply(state.term(), &entry.into(), |it, _| outputs.push(it)).unwrap();
         for output in outputs {
             match (output, command) {
                 (
@@ -302,7 +302,7 @@ impl Run {
                         result: DecideResult::Final(Ok(_)) | DecideResult::AwaitingOffsets,
                         ..
                     },
-                    PartitionCommand::Decide(decide),
+                    RaftGroupCommand::Decide(decide),
                 ) => self.run_serially(self.copies[&decide.priority.arrived]),
                 (
                     ApplyOutput::Published {
@@ -323,27 +323,27 @@ impl Run {
     }
 
     fn checkpoint(&mut self, at: RaftGroupId) {
-        let Follower { partition, blocks } = &mut self.followers[at.0 as usize];
+        let Follower { state, blocks } = &mut self.followers[at.0 as usize];
         if self.rng.random_bool(0.1) {
-            partition.start_full_checkpoint();
+            state.start_full_checkpoint();
             blocks.clear();
         }
-        blocks.extend(partition.checkpoint_slice(1 << self.rng.random_range(4..14)).blocks);
+        blocks.extend(state.checkpoint_slice(1 << self.rng.random_range(4..14)).blocks);
         let mut loader = CheckpointLoader::new(at, Layout::new(512, None), ID_WINDOW);
         blocks.iter().for_each(|block| loader.load(block).unwrap());
         if let Some(loaded) = loader.finish().filter(|_| self.rng.random_bool(0.5)) {
-            *partition = loaded;
+            *state = loaded;
         }
-        let hash = |it: &Partition| BuildHasherDefault::<DefaultHasher>::default().hash_one(it);
-        assert_eq!(hash(partition), hash(&self.cluster.leader(at).partition), "replicas differ");
+        let hash =
+            |it: &RaftGroupState| BuildHasherDefault::<DefaultHasher>::default().hash_one(it);
+        assert_eq!(hash(state), hash(&self.cluster.leader(at).state), "replicas differ");
     }
 
     fn get(&mut self) {
         let word = KEYS.choose(&mut self.rng).unwrap();
-        let partition = &self.cluster.leader(notation::partition_of(word).unwrap()).partition;
+        let state = &self.cluster.leader(notation::partition_of(word).unwrap()).state;
         let key = notation::row_key(word).unwrap();
-        if let LocalRead::Found(row) = partition.get(&key, partition.position(), Default::default())
-        {
+        if let LocalRead::Found(row) = state.get(&key, state.position(), Default::default()) {
             assert_eq!(row.map(|it| it.value).as_ref(), self.values().get(&key_of(word)), "{word}");
         }
     }
@@ -454,7 +454,7 @@ impl Run {
         let time = TimeBounds { earliest: now, latest: now };
         let known = Retime { basis: TimeBasis::default(), time, since, older_ms: 0, newer_ms: 0 };
         partitions()
-            .for_each(|at| self.cluster.propose(at, PartitionCommand::Retime(known.into())));
+            .for_each(|at| self.cluster.propose(at, RaftGroupCommand::Retime(known.into())));
         self.run_without_faults();
         for call in 0..self.calls.len() {
             let Call { batch, committed, outcome, .. } = &mut self.calls[call];
@@ -470,7 +470,7 @@ impl Run {
         }
         for at in partitions() {
             self.checkpoint(at);
-            let stats = self.cluster.leader(at).partition.stats();
+            let stats = self.cluster.leader(at).state.stats();
             assert_eq!((stats.intents, stats.records, stats.torn_batches), (0, 0, 0));
         }
     }

@@ -61,13 +61,13 @@ impl LeaderBalancer {
         let span = self.measured.replace(now).map_or(0.0, |last| (now - last).as_secs_f64());
         let earlier = std::mem::take(&mut self.counts);
         self.rates.resize(view.map.placements.len(), 0.0);
-        for (partition, rate) in (0..).map(RaftGroupId).zip(&mut self.rates) {
+        for (group, rate) in (0..).map(RaftGroupId).zip(&mut self.rates) {
             let mut served = 0;
-            for node in view.placement(partition.into()).holders() {
-                let Some(report) = view.report(node, partition.into()) else { continue };
-                let before = earlier.get(&(partition, node));
+            for node in view.placement(group.into()).holders() {
+                let Some(report) = view.report(node, group.into()) else { continue };
+                let before = earlier.get(&(group, node));
                 served += before.map_or(0, |&before| report.requests.saturating_sub(before));
-                self.counts.insert((partition, node), report.requests);
+                self.counts.insert((group, node), report.requests);
             }
             *rate += (served as f64 - *rate * span) / (RATE_TIME_CONSTANT.as_secs_f64() + span);
         }
@@ -126,8 +126,8 @@ impl LeaderBalancer {
         let may_lead = view.available.iter().filter(|&&node| !view.is_demoted(node));
         let mut loads: BTreeMap<_, _> = may_lead.map(|&it| (it, 0.0)).collect();
         let (mut weighed, mut total) = (Vec::new(), 0.0);
-        for (partition, &rate) in (0..).map(RaftGroupId).zip(&self.rates) {
-            let (group, weight) = (partition.into(), rate + idle);
+        for (raft_group, &rate) in (0..).map(RaftGroupId).zip(&self.rates) {
+            let (group, weight) = (raft_group.into(), rate + idle);
             let replicas = &view.placement(group).replicas;
             for &node in replicas {
                 loads.entry(node).and_modify(|load| *load += REPLICA_COST * rate);

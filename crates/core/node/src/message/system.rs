@@ -60,7 +60,7 @@ pub(crate) struct Pressure {
     pub is_at_disk_limit: bool,
     /// The partitions that must not grow while this node is short of disk, whatever room their other
     /// replicas have. It keeps their checkpoint files for a peer, or they have no quorum without it.
-    pub full_partitions: BTreeSet<RaftGroupId>,
+    pub full_groups: BTreeSet<RaftGroupId>,
     /// The streams that have reached this node's share of their quotas.
     pub full_streams: BTreeSet<StreamId>,
     pub staging_room: crate::StagingRoom,

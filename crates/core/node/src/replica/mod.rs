@@ -526,14 +526,14 @@ impl RaftGroup {
         let (leader, term) = (self.leader().filter(|_| !is_early), self.term());
         if std::mem::replace(&mut self.announced, (leader, term)) != (leader, term) {
             cx.effects.push(Effect::Leader { group: self.group, leader, term });
-            if let Some((partition, leader)) = self.group.data_group().zip(leader) {
+            if let Some((raft_group, leader)) = self.group.data_group().zip(leader) {
                 self.leader_transfer.finish();
                 if leader == cx.id() && self.in_sync.is_busy(self.last_log_id().index) {
                     self.broadcast_election(cx);
                 }
-                cx.send_to_shards(&LocalMessage::Elected(partition, leader));
-            } else if let Some(partition) = self.group.data_group() {
-                cx.send_to_shards(&LocalMessage::Leaderless(partition));
+                cx.send_to_shards(&LocalMessage::Elected(raft_group, leader));
+            } else if let Some(raft_group) = self.group.data_group() {
+                cx.send_to_shards(&LocalMessage::Leaderless(raft_group));
             }
         }
     }

@@ -116,10 +116,10 @@ impl RaftGroup {
         let is_led = self.leader().is_some() && !self.is_leader();
         if cx.state.limits.lacks_disk()
             && self.limits.is_needed
-            && let Some(partition) = self.group.data_group().filter(|_| is_led)
+            && let Some(group) = self.group.data_group().filter(|_| is_led)
         {
             let until = cx.now.instant + NEEDED_TTL;
-            cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(partition, until));
+            cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(group, until));
         }
     }
 

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use kore_model::{EndOffsets, EventLogId, EventsChange, LogIndex, NO_EPOCH, Term};
-use kore_partition::{ApplyOutput, ApplyRole, Partition, epoch, first_term};
+use kore_partition::{ApplyOutput, ApplyRole, RaftGroupState, epoch, first_term};
 
 use super::entry;
 use super::publishing::PublishingLogs;
@@ -22,7 +22,7 @@ use crate::{Corrupt, Effect};
 
 /// A partition's state, with the committed entries that cannot be applied to it yet.
 pub(super) struct Applier {
-    pub partition: Partition,
+    pub state: RaftGroupState,
     /// Consecutive entries, up to the last that was committed.
     pub backlog: VecDeque<LogEntry>,
     pub backlog_bytes: usize,
@@ -40,9 +40,9 @@ pub(super) struct Applier {
 }
 
 impl Applier {
-    pub fn new(partition: Partition) -> Self {
+    pub fn new(state: RaftGroupState) -> Self {
         Self {
-            partition,
+            state,
             backlog: VecDeque::new(),
             backlog_bytes: 0,
             role: ApplyRole::Follower,
@@ -67,11 +67,11 @@ impl Applier {
 
     /// The last entry that the state has applied.
     pub fn last_applied(&self) -> LogId {
-        Self::last_applied_of(&self.partition)
+        Self::last_applied_of(&self.state)
     }
 
-    pub fn last_applied_of(partition: &Partition) -> LogId {
-        LogId::new(partition.term(), partition.index())
+    pub fn last_applied_of(state: &RaftGroupState) -> LogId {
+        LogId::new(state.term(), state.index())
     }
 
     /// The index that a snapshot must reach to close the gap between the state and the backlog, if
@@ -80,7 +80,7 @@ impl Applier {
         let backlog = self.backlog.front().zip(self.backlog.back());
         let backlog = backlog.filter(|(_, last)| last.index() == applied);
         let needed = backlog.map_or(applied, |(first, _)| LogIndex(first.index().0 - 1));
-        (self.partition.index() < needed).then_some(needed)
+        (self.state.index() < needed).then_some(needed)
     }
 
     /// Applies the entry if it is the next one, keeps it in the backlog if it is a later one, and
@@ -89,21 +89,21 @@ impl Applier {
         &mut self,
         entry: &LogEntry,
         effects: &mut Vec<Effect>,
-        mut observe: impl FnMut(ApplyOutput, &Partition),
+        mut observe: impl FnMut(ApplyOutput, &RaftGroupState),
     ) -> Result<(), Corrupt> {
         // Replay also meets the entries of a diverged log that was later discarded.
-        if entry.term() < self.partition.term() {
+        if entry.term() < self.state.term() {
             return Ok(());
         }
         if self.backlog.back().is_some_and(|last| last.index().next() != entry.index()) {
             self.drop_backlog_through(LogIndex::MAX);
         }
-        if entry.index() == self.partition.index().next() {
+        if entry.index() == self.state.index().next() {
             if self.former_gap().is_some() {
                 self.truncate_events(effects);
             }
             if self.adopted.take().is_some() || self.former_gap().is_some() {
-                self.announce_epoch(self.partition.term(), effects);
+                self.announce_epoch(self.state.term(), effects);
             }
             if self.current_epoch > self.truncated_epoch.max(epoch(entry.term())) {
                 self.truncated_epoch = self.current_epoch;
@@ -111,16 +111,16 @@ impl Applier {
             }
             self.enter_term(entry.term(), effects);
             let (first, mut has_published) = (effects.len(), false);
-            entry::apply(self.role, entry, &mut self.partition, effects, |output, partition| {
+            entry::apply(self.role, entry, &mut self.state, effects, |output, state| {
                 has_published |= matches!(output, ApplyOutput::RecordBatchEnded);
-                observe(output, partition)
+                observe(output, state)
             })?;
             if has_published {
                 self.publishing.begin(effects, first);
             }
-            self.publishing.end_finished(&self.partition, effects);
-            assert_eq!(self.partition.index(), entry.index(), "an entry advances the state by one");
-        } else if entry.index() > self.partition.index() {
+            self.publishing.end_finished(&self.state, effects);
+            assert_eq!(self.state.index(), entry.index(), "an entry advances the state by one");
+        } else if entry.index() > self.state.index() {
             self.backlog_bytes += entry.payload.len();
             self.backlog.push_back(entry.clone());
         }
@@ -130,7 +130,7 @@ impl Applier {
     /// Truncates the stored events if `term` begins a new epoch. Call it before the state enters
     /// that term.
     pub fn enter_term(&mut self, term: Term, effects: &mut Vec<Effect>) {
-        if epoch(term) > epoch(self.partition.term()) {
+        if epoch(term) > epoch(self.state.term()) {
             self.truncate_events(effects);
             self.announce_epoch(term, effects);
         }
@@ -145,7 +145,7 @@ impl Applier {
         shared: Option<&EndOffsets>,
         effects: &mut Vec<Effect>,
     ) {
-        if self.adopted.replace(term) != Some(term) && epoch(term) > epoch(self.partition.term()) {
+        if self.adopted.replace(term) != Some(term) && epoch(term) > epoch(self.state.term()) {
             match shared {
                 Some(ends) => self.keep_shared_events(ends, effects),
                 None => self.truncate_events(effects),
@@ -160,11 +160,11 @@ impl Applier {
     pub fn reset_if_diverged(
         &mut self,
         gap: EpochGap,
-        empty: Partition,
+        empty: RaftGroupState,
         effects: &mut Vec<Effect>,
     ) -> bool {
         self.drop_backlog_through(LogIndex::MAX);
-        let has_diverged = self.partition.term() < gap.next_term();
+        let has_diverged = self.state.term() < gap.next_term();
         if has_diverged {
             if self.start_over(gap, empty) {
                 self.leave_epoch(effects);
@@ -177,13 +177,13 @@ impl Applier {
     }
 
     /// Drops the state, the backlog and the stored events.
-    pub fn reset(&mut self, empty: Partition, effects: &mut Vec<Effect>) {
+    pub fn reset(&mut self, empty: RaftGroupState, effects: &mut Vec<Effect>) {
         self.replace_with_empty(empty);
         self.truncate_events(effects);
         self.announce_epoch(Term(0), effects);
     }
 
-    pub fn replace_with_empty(&mut self, empty: Partition) {
+    pub fn replace_with_empty(&mut self, empty: RaftGroupState) {
         *self = Self { current_epoch: self.current_epoch, ..Self::new(empty) };
     }
 
@@ -195,25 +195,25 @@ impl Applier {
     }
 
     /// Replaces the state with one loaded from a checkpoint, and applies the backlog to it.
-    pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
+    pub fn replace(&mut self, state: RaftGroupState, effects: &mut Vec<Effect>) {
         let mut publishing = std::mem::take(&mut self.publishing);
-        publishing.begin_unfinished(&partition, effects);
+        publishing.begin_unfinished(&state, effects);
         // This comes before the offsets, or what is in the tier would look like a hole for a moment.
-        super::tier::announce_objects(&partition, effects);
-        effects.extend(entry::event_ages(&partition, partition.event_ages()));
-        let offsets = partition.layout().split_offsets(partition.id(), partition.next_offsets());
+        super::tier::announce_objects(&state, effects);
+        effects.extend(entry::event_ages(&state, state.event_ages()));
+        let offsets = state.layout().split_offsets(state.id(), state.next_offsets());
         effects.extend(offsets.map(|(partition, next_offsets)| {
             Effect::Events(EventsChange::Resume { partition, next_offsets })
         }));
-        for (EventLogId { stream, partition }, offset) in partition.start_offsets() {
+        for (EventLogId { stream, partition }, offset) in state.start_offsets() {
             effects.push(Effect::Events(EventsChange::DeleteBefore { stream, partition, offset }));
         }
-        publishing.end_finished(&partition, effects);
-        let fresh = Self { current_epoch: self.current_epoch, publishing, ..Self::new(partition) };
+        publishing.end_finished(&state, effects);
+        let fresh = Self { current_epoch: self.current_epoch, publishing, ..Self::new(state) };
         let backlog = std::mem::replace(self, fresh).backlog;
         match self.former_gap() {
             Some(_) => self.leave_epoch(effects),
-            None => self.announce_epoch(self.partition.term(), effects),
+            None => self.announce_epoch(self.state.term(), effects),
         }
         for entry in backlog {
             self.apply(&entry, effects, |_, _| {}).expect("a leader wrote it");
@@ -226,7 +226,7 @@ impl Applier {
     }
 
     fn mark_events(&self, epoch: u64, effects: &mut Vec<Effect>) {
-        let partitions = self.partition.partitions();
+        let partitions = self.state.partitions();
         effects.extend(
             partitions.map(|partition| Effect::Events(EventsChange::Epoch { partition, epoch })),
         );
@@ -250,19 +250,19 @@ impl Applier {
 
     /// Gives the state its term history once in each term, as soon as the log has it.
     pub fn record_history(&mut self, raft: &mut RaftGroup) {
-        let term = self.partition.term();
+        let term = self.state.term();
         if self.recorded_term != term
             && let Some(history) = raft.history_for_state()
         {
             self.recorded_term = term;
-            self.partition.set_term_history(history);
-            raft.set_epoch_starts(self.partition.epoch_starts());
+            self.state.set_term_history(history);
+            raft.set_epoch_starts(self.state.epoch_starts());
         }
     }
 
     /// Drops the stored events that the state has not published, and what retention knew of their ages.
     pub fn truncate_events(&self, effects: &mut Vec<Effect>) {
-        let state = &self.partition;
+        let state = &self.state;
         let offsets = state.layout().split_offsets(state.id(), state.next_offsets());
         effects.extend(offsets.map(|(partition, next_offsets)| {
             Effect::Events(EventsChange::Truncate { partition, next_offsets })
@@ -272,7 +272,7 @@ impl Applier {
 
     /// Drops all the stored events but those before `ends`.
     pub fn keep_shared_events(&self, ends: &EndOffsets, effects: &mut Vec<Effect>) {
-        let ends = self.partition.layout().split_offsets(self.partition.id(), ends);
+        let ends = self.state.layout().split_offsets(self.state.id(), ends);
         effects.extend(
             ends.map(|(partition, ends)| {
                 Effect::Events(EventsChange::KeepShared { partition, ends })

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{CutId, Instant, LogIndex, RaftGroupId};
-use kore_partition::{Partition, rare};
+use kore_partition::{RaftGroupState, rare};
 use rand::Rng;
 
 use super::cut::HeldCut;
@@ -172,9 +172,9 @@ impl CheckpointScheduler {
 
     /// Keeps the partition's present state for a backup, in place of any earlier one. A replica
     /// that has no whole file yet keeps nothing, because it would have to copy its tables.
-    pub fn hold_cut(&mut self, id: CutId, partition: &Partition, now: Instant) {
+    pub fn hold_cut(&mut self, id: CutId, state: &RaftGroupState, now: Instant) {
         let has_file = self.pin_file(now);
-        self.cut = has_file.then(|| HeldCut::new(id, partition, self.file_bytes, now).into());
+        self.cut = has_file.then(|| HeldCut::new(id, state, self.file_bytes, now).into());
     }
 
     pub fn make_due(&mut self) {
@@ -202,16 +202,16 @@ impl CheckpointScheduler {
         &mut self,
         read: usize,
         must_keep: bool,
-        partition: &Partition,
+        state: &RaftGroupState,
         cx: &mut Context,
     ) -> bool {
-        let unread_max = UNREAD_MAX * (self.overhead + partition.bytes()) + WASTE_BYTES_MIN;
+        let unread_max = UNREAD_MAX * (self.overhead + state.bytes()) + WASTE_BYTES_MIN;
         let is_too_far = self.file_bytes.saturating_sub(read) > unread_max
-            && self.shrinks_to(unread_max, partition, cx);
+            && self.shrinks_to(unread_max, state, cx);
         if !is_too_far {
             self.fetched_until = cx.now.instant + PIN_DURATION;
             if must_keep {
-                self.keep_file_for_peer(partition.id(), cx);
+                self.keep_file_for_peer(state.id(), cx);
             }
         }
         let is_about_to_go = is_too_far && read == 0 && self.may_rewrite(cx);
@@ -220,17 +220,17 @@ impl CheckpointScheduler {
 
     /// Keeps the file for a peer even near the disk limit. The node's pressure reports then have the
     /// partition's new data refused, so that the file stops growing.
-    fn keep_file_for_peer(&mut self, partition: RaftGroupId, cx: &mut Context) {
+    fn keep_file_for_peer(&mut self, group: RaftGroupId, cx: &mut Context) {
         self.kept_until = cx.now.instant + PIN_DURATION;
-        cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(partition, self.kept_until));
+        cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(group, self.kept_until));
     }
 
     /// Asks for a rewrite if the file is larger than `room` and need not be, and returns whether one
     /// is coming. A peer loads each row in the file before it comes to the row's tombstone.
-    pub fn shrinks_to(&mut self, room: usize, partition: &Partition, cx: &Context) -> bool {
+    pub fn shrinks_to(&mut self, room: usize, state: &RaftGroupState, cx: &Context) -> bool {
         self.is_too_large_for_peer = self.file_bytes > room
-            && !partition.is_unloaded()
-            && self.is_wasteful(partition)
+            && !state.is_unloaded()
+            && self.is_wasteful(state)
             && self.retry_at.is_none();
         self.is_too_large_for_peer && !cx.state.limits.is_disk_full
     }
@@ -239,22 +239,22 @@ impl CheckpointScheduler {
         !self.needs_new_file && self.progress.as_ref().is_none_or(|progress| !progress.is_fresh)
     }
 
-    pub fn is_due(&self, partition: &Partition, raft: &RaftGroup, cx: &Context) -> bool {
+    pub fn is_due(&self, state: &RaftGroupState, raft: &RaftGroup, cx: &Context) -> bool {
         // No local event gives way to an object in the tier until a checkpoint lists that.
         let is_urgent = raft.is_restoring()
             || cx.now.instant >= self.due_at
-            || partition.last_tiered_index() > raft.checkpoint_index();
+            || state.last_tiered_index() > raft.checkpoint_index();
         let is_fetched = cx.now.instant < self.fetched_until && !cx.is_disk_scarce();
         let age_min = if is_fetched { FETCHED_DUE_BYTES_MIN / cx.log_budget() } else { 0.0 };
         let is_stale = || {
-            partition.index() > raft.checkpoint_index()
+            state.index() > raft.checkpoint_index()
                 && (is_urgent || raft.uncheckpointed_age(cx) > self.due_age.max(age_min))
         };
         if self.is_busy() || (self.needs_new_file && self.waits_for_room(cx)) {
             return false;
         }
         // Peers and backups cannot read the old file once a new one has been begun and given up.
-        is_stale() || self.has_given_up() || self.wastes_scarce_room(partition, cx)
+        is_stale() || self.has_given_up() || self.wastes_scarce_room(state, cx)
     }
 
     /// Whether the partition needs a new file, and the disk had no room for the last.
@@ -295,20 +295,20 @@ impl CheckpointScheduler {
     }
 
     /// Whether the node is short of disk or the file too large for a peer, and a rewrite would help.
-    fn wastes_scarce_room(&self, partition: &Partition, cx: &Context) -> bool {
+    fn wastes_scarce_room(&self, state: &RaftGroupState, cx: &Context) -> bool {
         (cx.is_disk_scarce() || self.is_too_large_for_peer)
             && self.may_rewrite(cx)
-            && self.is_wasteful(partition)
+            && self.is_wasteful(state)
     }
 
-    fn is_wasteful(&self, partition: &Partition) -> bool {
-        let bytes = partition.bytes();
+    fn is_wasteful(&self, state: &RaftGroupState) -> bool {
+        let bytes = state.bytes();
         self.file_bytes > self.overhead + bytes + bytes / 10 + WASTE_BYTES_MIN
     }
 
-    pub fn begin(&mut self, partition: &mut Partition, raft: &RaftGroup, cx: &mut Context) {
+    pub fn begin(&mut self, state: &mut RaftGroupState, raft: &RaftGroup, cx: &mut Context) {
         let slice = cx.state.config.slice_bytes;
-        let state_bytes = partition.bytes();
+        let state_bytes = state.bytes();
         let logged = raft.uncheckpointed_age(cx) * cx.log_budget();
         let load = write_load(logged, cx.now.instant - self.saved_at);
         let growth_max = self.growth_max * growth_stretch(load, cx.state.limits.rewrite_room);
@@ -326,10 +326,10 @@ impl CheckpointScheduler {
             end_index: None,
             tier_lists: SavedLists::default(),
         };
-        if self.needs_new_file || is_too_large || self.wastes_scarce_room(partition, cx) {
-            self.reserve(progress, partition, cx);
+        if self.needs_new_file || is_too_large || self.wastes_scarce_room(state, cx) {
+            self.reserve(progress, state, cx);
         } else {
-            self.write(progress, false, partition, cx);
+            self.write(progress, false, state, cx);
         }
     }
 
@@ -344,19 +344,19 @@ impl CheckpointScheduler {
     }
 
     /// Asks for room for a new file. A file of one slice is not worth asking for.
-    fn reserve(&mut self, progress: InProgress, partition: &mut Partition, cx: &mut Context) {
-        let bytes = partition.bytes();
+    fn reserve(&mut self, progress: InProgress, state: &mut RaftGroupState, cx: &mut Context) {
+        let bytes = state.bytes();
         if bytes <= cx.state.config.slice_bytes {
-            return self.write(progress, true, partition, cx);
+            return self.write(progress, true, state, cx);
         }
         self.progress = Some(InProgress { is_fresh: true, is_reserving: true, ..progress });
         let task = CheckpointTask::Reserve { bytes: bytes as u64 };
-        cx.effects.push(Effect::Checkpoint { partition: partition.id(), task });
+        cx.effects.push(Effect::Checkpoint { group: state.id(), task });
     }
 
     /// Writes the next slice, or finishes the checkpoint, now that the previous slice has been
     /// written.
-    pub fn written(&mut self, partition: &mut Partition, raft: &mut RaftGroup, cx: &mut Context) {
+    pub fn written(&mut self, state: &mut RaftGroupState, raft: &mut RaftGroup, cx: &mut Context) {
         let mut progress = self.progress.take().expect("a slice was at the disk");
         if self.is_awaited(raft, cx) {
             progress.pause = Duration::ZERO;
@@ -366,15 +366,15 @@ impl CheckpointScheduler {
                 progress.budget.max(SLICES_WHEN_STALLED * cx.state.config.slice_bytes);
         }
         if progress.is_reserving {
-            return self.write(progress, true, partition, cx);
+            return self.write(progress, true, state, cx);
         } else if self.needs_new_file {
-            return self.reserve(progress, partition, cx);
+            return self.reserve(progress, state, cx);
         }
         let Some(index) = progress.end_index else {
-            return self.write(progress, false, partition, cx);
+            return self.write(progress, false, state, cx);
         };
         let next = Self::new(Some(self.file_bytes), cx);
-        let state_bytes = progress.state_bytes.max(partition.bytes());
+        let state_bytes = progress.state_bytes.max(state.bytes());
         let changed = cx.state.wal.written().saturating_sub(progress.logged_bytes) as usize;
         let (growth_max, overhead) = match progress.is_fresh {
             true => (next.growth_max, self.file_bytes.saturating_sub(state_bytes + changed)),
@@ -398,18 +398,18 @@ impl CheckpointScheduler {
         &mut self,
         mut progress: InProgress,
         fresh: bool,
-        partition: &mut Partition,
+        state: &mut RaftGroupState,
         cx: &mut Context,
     ) {
         assert!(!self.is_busy(), "a partition has one checkpoint write under way at a time");
         if fresh {
             assert!(self.cut.is_none(), "a file is not replaced while a backup needs it");
-            partition.start_full_checkpoint();
+            state.start_full_checkpoint();
             (self.needs_new_file, progress.is_reserving) = (false, false);
             (self.file_bytes, progress.is_fresh, progress.unsaved) = (0, true, usize::MAX);
         }
-        let slice = partition.checkpoint_slice(progress.budget);
-        let unsaved = partition.dirty_count();
+        let slice = state.checkpoint_slice(progress.budget);
+        let unsaved = state.dirty_count();
         if unsaved >= progress.unsaved {
             rare!("a checkpoint had to outrun its partition");
             progress.budget *= 2;
@@ -417,17 +417,17 @@ impl CheckpointScheduler {
             progress.budget =
                 progress.budget.max(SLICES_WHEN_CROWDED * cx.state.config.slice_bytes);
         }
-        let end_index = slice.is_complete.then(|| partition.index());
-        let tier_lists = end_index.map(|_| SavedLists::of(partition)).unwrap_or_default();
+        let end_index = slice.is_complete.then(|| state.index());
+        let tier_lists = end_index.map(|_| SavedLists::of(state)).unwrap_or_default();
         self.progress = Some(InProgress { unsaved, end_index, tier_lists, ..progress });
         self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
         let task = CheckpointTask::Write {
             fresh,
             pause: if end_index.is_some() { Duration::ZERO } else { progress.pause },
             blocks: slice.blocks.into_iter().map(Bytes::from).collect(),
-            end_offsets: end_index.map(|_| partition.next_offsets().clone()),
+            end_offsets: end_index.map(|_| state.next_offsets().clone()),
         };
-        cx.effects.push(Effect::Checkpoint { partition: partition.id(), task });
+        cx.effects.push(Effect::Checkpoint { group: state.id(), task });
     }
 }
 

@@ -5,7 +5,7 @@ use kore_model::{EventLogId, EventsChange, LogIndex, NodeId, Resource};
 use kore_partition::rare;
 
 use super::applier::Applier;
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use super::snapshot_transfer::{CHUNK_SLICES_MAX, SnapshotTransfer, TransferThrottle};
 use crate::context::Context;
 use crate::envelope::PeerMessage;
@@ -39,7 +39,7 @@ impl CheckpointPermits {
     /// partition is then smaller. A transfer loads a state beside the old one, so all but one must fit
     /// in the shard's part of the memory that the node can spare.
     pub fn left<'a>(
-        replicas: impl ExactSizeIterator<Item = &'a PartitionReplica>,
+        replicas: impl ExactSizeIterator<Item = &'a RaftGroupReplica>,
         cx: &Context,
     ) -> Self {
         let limit = 4 + replicas.len() / 64;
@@ -47,7 +47,7 @@ impl CheckpointPermits {
         for replica in replicas {
             saving += usize::from(replica.checkpoints.is_busy());
             fetching += usize::from(replica.is_fetching_snapshot());
-            largest = largest.max(replica.applier.partition.memory_bytes());
+            largest = largest.max(replica.applier.state.memory_bytes());
         }
         let fitting = cx.state.limits.memory.spare_share() / largest;
         Self {
@@ -57,7 +57,7 @@ impl CheckpointPermits {
     }
 }
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     /// Whether the replica is fetching a snapshot. A stuck transfer does not count, so that it does
     /// not keep a permit from the others.
     pub fn is_fetching_snapshot(&self) -> bool {
@@ -71,8 +71,8 @@ impl PartitionReplica {
         if self.raft.has_diverged() {
             return;
         }
-        self.raft.set_state_bytes(self.applier.partition.bytes());
-        self.raft.send_summaries(self.applier.partition.start_offsets(), cx);
+        self.raft.set_state_bytes(self.applier.state.bytes());
+        self.raft.send_summaries(self.applier.state.start_offsets(), cx);
         self.raft.report_if_needed(cx);
         self.skip_entries_without_room(cx);
         if self.has_room_to_restore(cx) {
@@ -95,15 +95,14 @@ impl PartitionReplica {
             return;
         }
         let may_begin = permits.checkpoints > 0 && self.has_room_to_restore(cx);
-        let partition = &mut self.applier.partition;
-        let is_due = may_begin
-            && !partition.is_unloaded()
-            && self.checkpoints.is_due(partition, &self.raft, cx);
+        let state = &mut self.applier.state;
+        let is_due =
+            may_begin && !state.is_unloaded() && self.checkpoints.is_due(state, &self.raft, cx);
         self.raft.apply_only_synced(is_due || self.checkpoints.is_busy());
         // A leader keeps its turn while it waits for its log to be synced.
         permits.checkpoints -= usize::from(is_due);
-        if is_due && !self.raft.is_state_ahead_of_disk(partition.index()) {
-            self.checkpoints.begin(partition, &self.raft, cx);
+        if is_due && !self.raft.is_state_ahead_of_disk(state.index()) {
+            self.checkpoints.begin(state, &self.raft, cx);
         }
     }
 
@@ -111,28 +110,28 @@ impl PartitionReplica {
     /// room on the disk.
     pub fn freeable_log_bytes(&self, cx: &Context) -> u64 {
         let can_save = self.gap().is_none()
-            && !(self.raft.has_diverged() || self.applier.partition.is_unloaded())
+            && !(self.raft.has_diverged() || self.applier.state.is_unloaded())
             && !self.checkpoints.has_given_up()
             && self.has_room_to_restore(cx);
         if !can_save {
             return 0;
         }
-        let (partition, log_bytes) = (&self.applier.partition, cx.state.limits.log_bytes);
-        let held = self.raft.log_bytes_held_through(partition.index(), cx);
+        let (state, log_bytes) = (&self.applier.state, cx.state.limits.log_bytes);
+        let held = self.raft.log_bytes_held_through(state.index(), cx);
         let Some(left) = self.checkpoints.rewrite_left() else { return held };
         // A follower that stopped for so long would fall behind its leader's log. The snapshot that it
         // then needed would end in the same rewrite, so it would never catch up.
-        if partition.bytes() as u64 > log_bytes && !self.raft.is_leader() && !cx.is_disk_scarce() {
+        if state.bytes() as u64 > log_bytes && !self.raft.is_leader() && !cx.is_disk_scarce() {
             return 0;
         }
         // The log's last part is given out as the rewrite goes on, so writers slow down and do not stop.
-        let withheld = left * (partition.bytes() as f64).min(WITHHELD_LOG * log_bytes as f64);
+        let withheld = left * (state.bytes() as f64).min(WITHHELD_LOG * log_bytes as f64);
         held.max(self.raft.pinned_bytes(cx) as u64 + withheld as u64)
     }
 
     /// By how much the checkpoint file must still grow, at least.
     pub fn unsaved_bytes(&self) -> usize {
-        self.applier.partition.bytes().saturating_sub(self.checkpoints.largest_file_bytes())
+        self.applier.state.bytes().saturating_sub(self.checkpoints.largest_file_bytes())
     }
 
     /// Whether we may install a snapshot of this size. It must fit within the memory limit or free a
@@ -147,19 +146,19 @@ impl PartitionReplica {
     }
 
     pub fn has_memory_for_state(&self, bytes: usize, cx: &Context) -> bool {
-        let (ours, memory) = (self.applier.partition.bytes(), self.memory_once_unloaded(cx));
+        let (ours, memory) = (self.applier.state.bytes(), self.memory_once_unloaded(cx));
         bytes < self.raft.room_in(&memory, ours).max(memory.within_machine(ours - ours / 10))
     }
 
     /// The budget that there would be without our rows in memory.
     pub fn memory_once_unloaded(&self, cx: &Context) -> MemoryBudget {
-        let partition = &self.applier.partition;
-        let freed = if partition.is_unloaded() { 0 } else { partition.memory_bytes() };
+        let state = &self.applier.state;
+        let freed = if state.is_unloaded() { 0 } else { state.memory_bytes() };
         cx.state.limits.memory.with_more_in_machine(freed)
     }
 
     fn exceeds_by_a_tenth(&self, bytes: usize, cx: &Context) -> bool {
-        let ours = self.applier.partition.bytes();
+        let ours = self.applier.state.bytes();
         bytes + cx.state.config.slice_bytes.max(ours / 10) < ours
     }
 
@@ -168,11 +167,11 @@ impl PartitionReplica {
         if !cx.state.limits.lacks_disk() || !self.raft.is_from_leader(from, summary) {
             return;
         }
-        let partition = &self.applier.partition;
+        let state = &self.applier.state;
         for &(log, start) in &summary.start_offsets {
             // A later epoch may go on from our state, and give the offsets beyond it to other events.
-            let offset = start.min(partition.next_offset(log));
-            if offset > partition.start_offset(log).unwrap_or_default() {
+            let offset = start.min(state.next_offset(log));
+            if offset > state.start_offset(log).unwrap_or_default() {
                 let EventLogId { stream, partition } = log;
                 cx.effects.push(Effect::Events(EventsChange::DeleteBefore {
                     stream,
@@ -197,7 +196,7 @@ impl PartitionReplica {
         !self.raft.is_held_by_disk_limit(cx)
             || !self.raft.is_restoring()
             || self.gap().is_some()
-            || self.applier.partition.bytes() <= freed()
+            || self.applier.state.bytes() <= freed()
     }
 
     /// Whether the backlog has all the memory that it may. The replica then takes no more entries.
@@ -248,7 +247,7 @@ impl PartitionReplica {
         if !self.raft.commit_covered_entries(snapshot) || has_backlog {
             return false;
         }
-        if self.raft.checkpoint_index() < self.applier.partition.index() {
+        if self.raft.checkpoint_index() < self.applier.state.index() {
             self.checkpoints.make_urgent();
             return false;
         }
@@ -262,7 +261,7 @@ impl PartitionReplica {
     fn start_transfer(&mut self, permits: &mut CheckpointPermits, cx: &Context) -> bool {
         if self.transfer.is_none() && permits.transfers > 0 {
             permits.transfers -= 1;
-            self.transfer = Some(SnapshotTransfer::new(self.applier.partition.id(), cx).into());
+            self.transfer = Some(SnapshotTransfer::new(self.applier.state.id(), cx).into());
         }
         self.transfer.is_some()
     }
@@ -276,12 +275,12 @@ impl PartitionReplica {
     }
 
     pub fn on_checkpoint_written(&mut self, cx: &mut Context) {
-        let is_ahead = self.raft.is_state_ahead_of_disk(self.applier.partition.index());
+        let is_ahead = self.raft.is_state_ahead_of_disk(self.applier.state.index());
         assert!(
             !is_ahead || self.raft.has_diverged() || !self.raft.is_leader(),
             "a leader's checkpoint is ahead of its log"
         );
-        self.checkpoints.written(&mut self.applier.partition, &mut self.raft, cx);
+        self.checkpoints.written(&mut self.applier.state, &mut self.raft, cx);
     }
 
     /// The disk has no room for a new checkpoint file.
@@ -322,16 +321,16 @@ impl PartitionReplica {
         let entry = self.entry_to_fetch();
         let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) else { return };
         match transfer.receive(peer, message, entry.index(), throttle, cx) {
-            Some(partition) if !self.raft.can_follow_from(Applier::last_applied_of(&partition)) => {
+            Some(state) if !self.raft.can_follow_from(Applier::last_applied_of(&state)) => {
                 rare!("a peer's checkpoint was of another history");
                 transfer.try_another(cx);
             }
-            Some(partition) => {
+            Some(state) => {
                 rare!("a partition was restored from a peer");
                 (self.transfer, self.smaller_state) = (None, None);
-                self.raft.note_loaded_state(&partition);
-                self.applier.prepare_for(&partition, cx.effects);
-                self.applier.replace(partition, cx.effects);
+                self.raft.note_loaded_state(&state);
+                self.applier.prepare_for(&state, cx.effects);
+                self.applier.replace(state, cx.effects);
                 self.checkpoints.invalidate_file();
                 self.own_file_read = None;
             }
@@ -357,17 +356,17 @@ impl PartitionReplica {
             (None, Some(from)) => TransferMessage::FileReplaced(from),
             _ => TransferMessage::NotReady,
         };
-        cx.send(to, self.applier.partition.id().into(), PeerMessage::Transfer(message));
+        cx.send(to, self.applier.state.id().into(), PeerMessage::Transfer(message));
     }
 
     /// Answers a peer that needs a snapshot which includes the entry at `index`. It is sent the
     /// checkpoints that we have while we write the one that it needs.
     fn serve_snapshot(&mut self, to: NodeId, fetch: Fetch, cx: &mut Context) {
         let Fetch { index, from, slices, room, must_keep } = fetch;
-        let partition = self.applier.partition.id();
+        let group = self.applier.state.id();
         let stale = from.filter(|from| from.incarnation != cx.state.config.incarnation);
         let (is_applied, is_saved) =
-            (self.applier.partition.index() >= index, self.raft.checkpoint_index() >= index);
+            (self.applier.state.index() >= index, self.raft.checkpoint_index() >= index);
         if is_applied && !is_saved {
             self.checkpoints.make_due();
         }
@@ -379,27 +378,27 @@ impl PartitionReplica {
             TransferMessage::FileReplaced(position)
         } else if cannot_save || is_behind {
             TransferMessage::Behind
-        } else if from.is_none() && self.applier.partition.memory_bytes() > room {
+        } else if from.is_none() && self.applier.state.memory_bytes() > room {
             TransferMessage::TooLarge
-        } else if from.is_none() && self.checkpoints.shrinks_to(room, &self.applier.partition, cx) {
+        } else if from.is_none() && self.checkpoints.shrinks_to(room, &self.applier.state, cx) {
             TransferMessage::NotReady
-        } else if self.checkpoints.pin_file_for_peer(read, must_keep, &self.applier.partition, cx) {
+        } else if self.checkpoints.pin_file_for_peer(read, must_keep, &self.applier.state, cx) {
             let max_bytes = slices.clamp(1, CHUNK_SLICES_MAX) * cx.state.config.slice_bytes;
             let from = from.map(|it| it.cursor);
             if self.checkpoints.reads.begin(to, from, cx.now.instant) {
                 let task = CheckpointTask::Read { to, from, max_bytes };
-                cx.effects.push(Effect::Checkpoint { partition, task });
+                cx.effects.push(Effect::Checkpoint { group, task });
             }
             return;
         } else {
             TransferMessage::NotReady
         };
-        cx.send(to, partition.into(), PeerMessage::Transfer(answer));
+        cx.send(to, group.into(), PeerMessage::Transfer(answer));
     }
 
     /// The entry that a fetched state must include, if we need one.
     fn entry_to_fetch(&self) -> Option<LogId> {
-        let smaller = self.smaller_state.filter(|it| it.index() > self.applier.partition.index());
+        let smaller = self.smaller_state.filter(|it| it.index() > self.applier.state.index());
         self.gap_entry().or(smaller)
     }
 

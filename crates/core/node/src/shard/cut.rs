@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{CutId, CutRequest, CutResponse, CutState, EndOffsets, Instant, LogEnd};
-use kore_partition::{EntryBuilder, Partition, PartitionCommand, epoch, first_term};
+use kore_partition::{EntryBuilder, RaftGroupCommand, RaftGroupState, epoch, first_term};
 
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use crate::context::Context;
 use crate::record::LogId;
 
@@ -59,24 +59,24 @@ impl CutPause {
 
 impl HeldCut {
     /// `file_bytes` counts every block that the partition has given out for its present file.
-    pub fn new(id: CutId, partition: &Partition, file_bytes: usize, now: Instant) -> Self {
+    pub fn new(id: CutId, state: &RaftGroupState, file_bytes: usize, now: Instant) -> Self {
         Self {
             id,
             file_bytes,
-            delta: partition.unsaved_blocks().into_iter().map(Bytes::from).collect(),
-            next_offsets: partition.next_offsets().clone(),
+            delta: state.unsaved_blocks().into_iter().map(Bytes::from).collect(),
+            next_offsets: state.next_offsets().clone(),
             expires: now + LEASE,
         }
     }
 }
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     pub fn answer_cut_request(&mut self, request: CutRequest, cx: &mut Context) -> CutResponse {
         let (now, our_incarnation) = (cx.now.instant, cx.state.config.incarnation.0);
         let has_foreign_map = self.has_foreign_map(cx);
         match request {
             CutRequest::Checkpoint(index) => {
-                let index = index.unwrap_or(self.applier.partition.index());
+                let index = index.unwrap_or(self.applier.state.index());
                 // The file is pinned only afterwards. Otherwise frequent backups would keep it from
                 // ever being compacted.
                 if self.raft.checkpoint_index() >= index && self.checkpoints.pin_file(now) {
@@ -90,21 +90,19 @@ impl PartitionReplica {
                 CutResponse::Paused(self.raft.log_end())
             }
             CutRequest::Pause(_) => CutResponse::Refused,
-            CutRequest::Cut { id, after } => self.append_cut(&PartitionCommand::Cut(id), after, cx),
-            CutRequest::Mark { point, .. } if self.applier.partition.delays_point(point) => {
+            CutRequest::Cut { id, after } => self.append_cut(&RaftGroupCommand::Cut(id), after, cx),
+            CutRequest::Mark { point, .. } if self.applier.state.delays_point(point) => {
                 self.pause_for_cut(Duration::ZERO, now);
                 CutResponse::Refused
             }
             CutRequest::Mark { point, after } => {
-                self.append_cut(&PartitionCommand::RestorePoint(point), after, cx)
+                self.append_cut(&RaftGroupCommand::RestorePoint(point), after, cx)
             }
-            CutRequest::Fence(change) if self.applier.partition.has_fence(change) => {
-                CutResponse::Done
-            }
+            CutRequest::Fence(change) if self.applier.state.has_fence(change) => CutResponse::Done,
             CutRequest::Fence(change) if self.can_cut() => {
                 let time = self.time_for_cut(cx);
                 self.raft
-                    .propose(EntryBuilder::new(&PartitionCommand::Fence(change)).finish(time), cx);
+                    .propose(EntryBuilder::new(&RaftGroupCommand::Fence(change)).finish(time), cx);
                 CutResponse::Behind
             }
             CutRequest::Fence(_) => CutResponse::Refused,
@@ -114,8 +112,8 @@ impl PartitionReplica {
                 CutResponse::Done
             }
             CutRequest::Describe { id, after } => {
-                let partition = &self.applier.partition;
-                let applied = LogEnd { term: partition.term(), index: partition.index() };
+                let state = &self.applier.state;
+                let applied = LogEnd { term: state.term(), index: state.index() };
                 let entered = self.raft.first_term_of_epoch(LogId::new(after.term, after.index));
                 match self.renew_cut(id, now) {
                     Some(cut) => CutResponse::State(CutState {
@@ -159,7 +157,7 @@ impl PartitionReplica {
     /// quarter of the memory that would otherwise be free.
     pub fn release_for_backups(&mut self, cx: &Context) {
         self.checkpoints.cut.take_if(|cut| cut.expires <= cx.now.instant);
-        let groups = self.applier.partition.layout().group_count() as usize;
+        let groups = self.applier.state.layout().group_count() as usize;
         let is_short = cx.is_short_of(cx.id(), kore_model::Resource::Memory);
         let free = if is_short { 0 } else { cx.state.limits.memory.room(0) };
         // A busy group may use what the others leave.
@@ -169,7 +167,7 @@ impl PartitionReplica {
 
     fn append_cut(
         &mut self,
-        cut: &PartitionCommand,
+        cut: &RaftGroupCommand,
         after: LogEnd,
         cx: &mut Context,
     ) -> CutResponse {

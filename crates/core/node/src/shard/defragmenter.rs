@@ -54,7 +54,7 @@ impl Defragmenter {
         let (first, mut from) = self.cursor.unzip();
         self.cursor =
             replicas.iter_mut().enumerate().skip(first.unwrap_or(0)).find_map(|(nth, it)| {
-                Some((nth, it.applier.partition.defragment(from.take(), &mut step)?))
+                Some((nth, it.applier.state.defragment(from.take(), &mut step)?))
             });
         drop(step);
         if self.cursor.is_none() {

@@ -3,7 +3,7 @@
 
 use kore_control::ClusterMap;
 use kore_model::{Collection, Instant, Invalid, NotAttempted};
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 
 use super::leader_state::BUSY;
 use crate::WorkerId;
@@ -13,7 +13,7 @@ use crate::local_message::LocalMessage;
 /// Remembers a comparison that found nothing.
 #[derive(Default)]
 pub(super) struct DropCheck {
-    /// The map's version and [`Partition::name_counts`] at that comparison.
+    /// The map's version and [`RaftGroupState::name_counts`] at that comparison.
     clear_at: Option<(u64, [usize; 3])>,
     /// What the partition has dropped and the map names, and since when.
     disputed: (Vec<Collection>, Instant),
@@ -24,35 +24,33 @@ impl DropCheck {
     /// numbers `agree` with the partition's.
     pub fn left_over(
         &mut self,
-        partition: &Partition,
+        state: &RaftGroupState,
         map: &ClusterMap,
         agree: bool,
     ) -> Vec<Collection> {
-        if agree && self.is_clear(partition, map) {
+        if agree && self.is_clear(state, map) {
             return Vec::new();
         }
         let named = hashbrown::HashSet::<_>::from_iter(map.catalog.collections().map(|it| it.1));
         // An ID above the map's last is not dropped but new, and our map is behind.
         let is_dropped = |it: Collection| it.number() <= map.last_name_id && !named.contains(&it);
-        let held = partition.collections();
-        let left = Vec::from_iter(
-            held.filter(|&it| partition.has_dropped(it) || (agree && is_dropped(it))),
-        );
-        let is_clear =
-            agree && left.is_empty() && !named.iter().any(|&it| partition.has_dropped(it));
-        self.clear_at = is_clear.then(|| (map.version, partition.name_counts()));
+        let held = state.collections();
+        let left =
+            Vec::from_iter(held.filter(|&it| state.has_dropped(it) || (agree && is_dropped(it))));
+        let is_clear = agree && left.is_empty() && !named.iter().any(|&it| state.has_dropped(it));
+        self.clear_at = is_clear.then(|| (map.version, state.name_counts()));
         left
     }
 
     /// See [`crate::LocalReplicaStatus::refused_numbers`].
-    pub fn refused_numbers(&self, partition: &Partition, map: &ClusterMap) -> Vec<u32> {
-        self.refused(partition, map).into_iter().map(Collection::number).collect()
+    pub fn refused_numbers(&self, state: &RaftGroupState, map: &ClusterMap) -> Vec<u32> {
+        self.refused(state, map).into_iter().map(Collection::number).collect()
     }
 
     /// Tells a map that is behind from one that has lost a drop. A drop is logged only after it has
     /// committed, so a map that was current after we saw it would have it.
-    pub fn find_lost_drops(&mut self, partition: &Partition, cx: &mut Context) {
-        let refused = self.refused(partition, &cx.state.map);
+    pub fn find_lost_drops(&mut self, state: &RaftGroupState, cx: &mut Context) {
+        let refused = self.refused(state, &cx.state.map);
         if refused != self.disputed.0 {
             self.disputed = (refused, cx.now.instant);
         } else if cx.state.map_current_as_of > self.disputed.1 {
@@ -62,15 +60,15 @@ impl DropCheck {
         }
     }
 
-    fn refused(&self, partition: &Partition, map: &ClusterMap) -> Vec<Collection> {
-        if self.is_clear(partition, map) {
+    fn refused(&self, state: &RaftGroupState, map: &ClusterMap) -> Vec<Collection> {
+        if self.is_clear(state, map) {
             return Vec::new();
         }
-        map.catalog.collections().map(|it| it.1).filter(|&it| partition.has_dropped(it)).collect()
+        map.catalog.collections().map(|it| it.1).filter(|&it| state.has_dropped(it)).collect()
     }
 
-    fn is_clear(&self, partition: &Partition, map: &ClusterMap) -> bool {
-        self.clear_at == Some((map.version, partition.name_counts()))
+    fn is_clear(&self, state: &RaftGroupState, map: &ClusterMap) -> bool {
+        self.clear_at == Some((map.version, state.name_counts()))
     }
 }
 

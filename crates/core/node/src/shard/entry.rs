@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_model::{EventAges, EventLogId, EventsChange, Instant, Offset, PartitionId};
 use kore_partition::{
-    ApplyOutput, ApplyRole, Decision, EntryBuilder, Partition, PartitionCommand, TimeBounds,
+    ApplyOutput, ApplyRole, Decision, EntryBuilder, RaftGroupCommand, RaftGroupState, TimeBounds,
 };
 
 use crate::record::LogEntry;
@@ -36,7 +36,7 @@ pub(super) struct PendingEntries {
 impl PendingEntries {
     /// The command waits for this ReadIndex round. It overtakes those that wait for later rounds, unless
     /// those are `confirmed` already.
-    pub fn push(&mut self, command: &PartitionCommand, round: u64, confirmed: u64, now: Instant) {
+    pub fn push(&mut self, command: &RaftGroupCommand, round: u64, confirmed: u64, now: Instant) {
         let round = round.max(confirmed);
         let at = self.builders.partition_point(|&(_, awaited)| awaited <= round);
         match at.checked_sub(1).map(|before| &mut self.builders[before]) {
@@ -52,11 +52,11 @@ impl PendingEntries {
         // The client already has its answer when these commands are made.
         let can_wait = matches!(
             command,
-            PartitionCommand::Resolve { decision: Decision::Commit(None), .. }
-                | PartitionCommand::TtlResolve { decision: Decision::Commit(None), .. }
-                | PartitionCommand::Forget(_)
-                | PartitionCommand::Confirm(_)
-                | PartitionCommand::Sweep
+            RaftGroupCommand::Resolve { decision: Decision::Commit(None), .. }
+                | RaftGroupCommand::TtlResolve { decision: Decision::Commit(None), .. }
+                | RaftGroupCommand::Forget(_)
+                | RaftGroupCommand::Confirm(_)
+                | RaftGroupCommand::Sweep
         );
         let due = if can_wait { now + LINGER } else { now };
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
@@ -91,19 +91,19 @@ impl PendingEntries {
 pub(crate) fn apply(
     role: ApplyRole,
     entry: &LogEntry,
-    partition: &mut Partition,
+    state: &mut RaftGroupState,
     effects: &mut Vec<Effect>,
-    mut observe: impl FnMut(ApplyOutput, &Partition),
+    mut observe: impl FnMut(ApplyOutput, &RaftGroupState),
 ) -> Result<(), Corrupt> {
     if entry.command_bytes().is_none() {
-        partition.apply_empty(entry.term());
+        state.apply_empty(entry.term());
         if entry.is_membership {
-            partition.set_membership(&entry.payload);
+            state.set_membership(&entry.payload);
         }
         return Ok(());
     }
     let (mut earlier, mut change_bytes) = (effects.len(), 0);
-    Ok(partition.apply_as(role, entry.term(), &entry.payload, &mut |output, partition| {
+    Ok(state.apply_as(role, entry.term(), &entry.payload, &mut |output, state| {
         if matches!(output, ApplyOutput::RecordBatchEnded) {
             earlier = effects.len();
         }
@@ -115,8 +115,8 @@ pub(crate) fn apply(
             }
             change_bytes += event.size();
         }
-        if let Some(other) = publish(output, partition, effects, earlier) {
-            observe(other, partition);
+        if let Some(other) = publish(output, state, effects, earlier) {
+            observe(other, state);
         }
     })?)
 }
@@ -125,7 +125,7 @@ pub(crate) fn apply(
 /// `earlier` effects, which are closed. Returns an output of any other kind.
 fn publish(
     output: ApplyOutput,
-    state: &Partition,
+    state: &RaftGroupState,
     effects: &mut Vec<Effect>,
     earlier: usize,
 ) -> Option<ApplyOutput> {
@@ -178,7 +178,7 @@ fn is_for_other_partition(effect: &Effect, ours: PartitionId) -> bool {
 }
 
 /// Gives these ages to each of the group's partitions, whose events all have their dates from one log.
-pub(super) fn event_ages(state: &Partition, ages: &EventAges) -> impl Iterator<Item = Effect> {
+pub(super) fn event_ages(state: &RaftGroupState, ages: &EventAges) -> impl Iterator<Item = Effect> {
     state.partitions().map(|partition| {
         Effect::Events(EventsChange::Ages {
             partition,

@@ -8,14 +8,14 @@ use kore_model::{Instant, NotAttempted, Scan, ScanView, TableId};
 use kore_partition::ReadTime;
 
 use super::leader_state::BUSY;
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use super::reads::PendingRead;
 use super::scans::{PendingScan, SCANS_MAX};
 use crate::Caller;
 use crate::context::Context;
 use crate::job::ReadQuery;
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     pub fn admit_follower_page(
         &mut self,
         caller: Caller,
@@ -24,9 +24,8 @@ impl PartitionReplica {
         deadline: Instant,
         cx: &mut Context,
     ) {
-        let partition = &self.applier.partition;
-        if !matches!(scan.view, ScanView::Snapshot(id) if partition.can_read_snapshot((id, table)))
-        {
+        let state = &self.applier.state;
+        if !matches!(scan.view, ScanView::Snapshot(id) if state.can_read_snapshot((id, table))) {
             return cx.refuse(caller, NotAttempted::not_leader(self.id(), self.raft.leader()));
         }
         if self.follower_pages.len() >= SCANS_MAX {
@@ -34,7 +33,7 @@ impl PartitionReplica {
         }
         let query = ReadQuery::Scan(table, scan);
         let read = PendingRead { caller, query, deadline, is_unconfirmed: false };
-        let page = PendingScan::new(read, partition, ReadTime::default());
+        let page = PendingScan::new(read, state, ReadTime::default());
         self.follower_pages.push(page);
         self.serve_follower_pages(cx);
     }
@@ -43,7 +42,7 @@ impl PartitionReplica {
     pub fn serve_follower_pages(&mut self, cx: &mut Context) {
         if !self.follower_pages.is_empty() {
             self.refuse_follower_pages(cx.now.instant, cx);
-            self.scanner.serve(&mut self.follower_pages, &mut self.applier.partition, cx);
+            self.scanner.serve(&mut self.follower_pages, &mut self.applier.state, cx);
         }
     }
 

@@ -12,7 +12,7 @@
 use kore_commit::BatchPlan;
 use kore_model::Instant;
 
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use super::replica_table::ReplicaTable;
 
 /// Admits batches against [`crate::NodeConfig::queued_bytes`].
@@ -27,7 +27,7 @@ pub(super) struct InFlightBudget {
 impl InFlightBudget {
     pub fn admit(
         &mut self,
-        replica: &PartitionReplica,
+        replica: &RaftGroupReplica,
         plan: &BatchPlan,
         replicas: &ReplicaTable,
         budget: usize,
@@ -38,7 +38,7 @@ impl InFlightBudget {
             self.is_below(budget / 2, replicas)
         } else {
             self.is_below(budget, replicas) || {
-                let (share, state) = (budget / self.leaders.max(1), &replica.applier.partition);
+                let (share, state) = (budget / self.leaders.max(1), &replica.applier.state);
                 let partitions = state.layout().partitions_per_group();
                 let own = replica.bytes_in_flight_for(plan.home_partition());
                 held + bytes <= share
@@ -63,7 +63,7 @@ impl InFlightBudget {
 
     fn is_below(&mut self, bytes: usize, replicas: &ReplicaTable) -> bool {
         if self.estimate >= bytes {
-            let all = replicas.iter().filter_map(PartitionReplica::bytes_in_flight);
+            let all = replicas.iter().filter_map(RaftGroupReplica::bytes_in_flight);
             (self.leaders, self.estimate) =
                 all.fold((0, 0), |(leaders, total), bytes| (leaders + 1, total + bytes));
         }

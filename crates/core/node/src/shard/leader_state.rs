@@ -14,7 +14,7 @@ use kore_model::{
     Response, Term,
 };
 use kore_partition::{
-    ApplyOutput, EntryBuilder, IdLifetime, Partition, PartitionCommand, TimeBounds,
+    ApplyOutput, EntryBuilder, IdLifetime, RaftGroupCommand, RaftGroupState, TimeBounds,
 };
 
 use super::drop_check::DropCheck;
@@ -70,17 +70,17 @@ enum Requester {
 }
 
 impl LeaderState {
-    pub fn new(term: Term, partition: &Partition, cx: &Context) -> Self {
+    pub fn new(term: Term, state: &RaftGroupState, cx: &Context) -> Self {
         let now = cx.now.instant;
         let mut actions = Vec::new();
         let txn_leader =
-            TxnLeader::new(term, &mut TxnContext { now, partition, actions: &mut actions });
-        let expiry_timer = Interval::staggered(partition.id(), now, EXPIRY_PERIOD);
+            TxnLeader::new(term, &mut TxnContext { now, state, actions: &mut actions });
+        let expiry_timer = Interval::staggered(state.id(), now, EXPIRY_PERIOD);
 
         Self {
             term,
             entries: PendingEntries::default(),
-            time: LeaderTime::new(partition),
+            time: LeaderTime::new(state),
             rounds: Rounds::default(),
             reads: ReadQueue::default(),
             txn_leader,
@@ -102,13 +102,13 @@ impl LeaderState {
         body: JobBody,
         deadline: Instant,
         commit: LogIndex,
-        partition: &Partition,
+        state: &RaftGroupState,
         cx: &mut Context,
     ) {
         // The other queries are those of replicas, and of batches that may have committed.
         if let JobBody::Read(query) | JobBody::UnconfirmedRead(query) = &body
             && matches!(query, ReadQuery::Row(_) | ReadQuery::Scan(..) | ReadQuery::EndOffset(_))
-            && let Some(refusal) = refusal_for_standby(partition, cx)
+            && let Some(refusal) = refusal_for_standby(state, cx)
         {
             return cx.refuse(caller, refusal);
         }
@@ -117,38 +117,34 @@ impl LeaderState {
             // be kept until then. But it may already have run while the clocks were ahead, so "not
             // attempted" could be false. Look its outcome up instead.
             JobBody::Batch(plan) if is_from_future(&plan, cx) => {
-                if plan.home() == partition.id() {
+                if plan.home() == state.id() {
                     let lookup = plan.lookup();
-                    self.coordinate(Requester::Batch(caller), lookup, deadline, partition, cx);
+                    self.coordinate(Requester::Batch(caller), lookup, deadline, state, cx);
                 } else {
                     cx.refuse(caller, NotAttempted::not_leader(plan.home(), None));
                 }
             }
             JobBody::Batch(plan) => {
-                match refusal_for_standby(partition, cx)
+                match refusal_for_standby(state, cx)
                     .or_else(|| cx.refusal_for_limits(&plan))
+                    .or_else(|| Some(super::drop_check::refusal(plan.first_dropped(state)?, cx)))
                     .or_else(|| {
-                        Some(super::drop_check::refusal(plan.first_dropped(partition)?, cx))
-                    })
-                    .or_else(|| {
-                        let stream = plan.dropped_stream_of_offsets(partition)?;
+                        let stream = plan.dropped_stream_of_offsets(state)?;
                         Some(Invalid::UnknownStream(stream.to_string().into()).into())
                     })
-                    .or_else(|| (!self.receipts.admit(&plan, partition, cx)).then_some(BUSY))
+                    .or_else(|| (!self.receipts.admit(&plan, state, cx)).then_some(BUSY))
                 {
                     // A retry adds nothing, and must get its outcome. Only home looks that up.
-                    Some(_) if plan.home() != partition.id() => {
+                    Some(_) if plan.home() != state.id() => {
                         cx.refuse(caller, NotAttempted::not_leader(plan.home(), None));
                     }
                     Some(refusal) => match plan.refused(refusal.clone()) {
                         Some(plan) => {
-                            self.coordinate(Requester::Batch(caller), plan, deadline, partition, cx)
+                            self.coordinate(Requester::Batch(caller), plan, deadline, state, cx)
                         }
                         None => cx.refuse(caller, refusal),
                     },
-                    None => {
-                        self.coordinate(Requester::Batch(caller), plan, deadline, partition, cx)
-                    }
+                    None => self.coordinate(Requester::Batch(caller), plan, deadline, state, cx),
                 }
             }
             JobBody::Read(_) | JobBody::UnconfirmedRead(_) if self.reads.is_full() => {
@@ -161,7 +157,7 @@ impl LeaderState {
             JobBody::UnconfirmedRead(query) => {
                 // A row with a TTL needs our own round, which can begin at once if the row is here.
                 let is_unconfirmed =
-                    !matches!(&query, ReadQuery::Row(key) if partition.has_ttl(key.into()));
+                    !matches!(&query, ReadQuery::Row(key) if state.has_ttl(key.into()));
                 let read = PendingRead { caller, query, deadline, is_unconfirmed };
                 self.reads.push(read, commit, &mut self.rounds)
             }
@@ -172,7 +168,7 @@ impl LeaderState {
         }
     }
 
-    pub fn propose(&mut self, command: PartitionCommand) {
+    pub fn propose(&mut self, command: RaftGroupCommand) {
         self.actions.push(TxnAction::Propose(command));
     }
 
@@ -184,12 +180,12 @@ impl LeaderState {
         self.txn_leader.bytes_in_flight_for(partition)
     }
 
-    pub fn has_keys_in_doubt(&self, partition: &Partition, cx: &Context) -> bool {
-        self.time.now(cx).is_some_and(|now| partition.has_late_rows_due(now.earliest))
+    pub fn has_keys_in_doubt(&self, state: &RaftGroupState, cx: &Context) -> bool {
+        self.time.now(cx).is_some_and(|now| state.has_late_rows_due(now.earliest))
     }
 
-    pub fn held_reads(&self, partition: &Partition) -> HeldReads {
-        self.txn_leader.held_reads(partition)
+    pub fn held_reads(&self, state: &RaftGroupState) -> HeldReads {
+        self.txn_leader.held_reads(state)
     }
 
     pub fn would_be_stuck(&self, plan: &BatchPlan) -> bool {
@@ -197,8 +193,8 @@ impl LeaderState {
     }
 
     /// Returns whether there are now actions to run.
-    pub fn shed_stuck(&mut self, room: usize, partition: &Partition, now: Instant) -> bool {
-        let txn_cx = &mut TxnContext { now, partition, actions: &mut self.actions };
+    pub fn shed_stuck(&mut self, room: usize, state: &RaftGroupState, now: Instant) -> bool {
+        let txn_cx = &mut TxnContext { now, state, actions: &mut self.actions };
         self.txn_leader.shed_stuck(room, txn_cx);
         !self.actions.is_empty()
     }
@@ -212,7 +208,7 @@ impl LeaderState {
         from: RaftGroupId,
         message: Message,
         reads: &mut ReadBudget,
-        partition: &Partition,
+        state: &RaftGroupState,
         now: Instant,
     ) {
         if let Message::Begun { attempt } = message {
@@ -223,31 +219,30 @@ impl LeaderState {
         {
             self.vote_window.on_vote(wait, self.txn_leader.batches_in_flight(), now);
         }
-        let txn_cx = &mut TxnContext { now, partition, actions: &mut self.actions };
+        let txn_cx = &mut TxnContext { now, state, actions: &mut self.actions };
         self.txn_leader.receive(from, message, reads, txn_cx);
     }
 
     /// Tells two-phase commit the result of an applied command.
-    pub fn observe(&mut self, output: ApplyOutput, partition: &Partition, now: Instant) {
+    pub fn observe(&mut self, output: ApplyOutput, state: &RaftGroupState, now: Instant) {
         match output {
             ApplyOutput::SweepCutShort => self.expiry_timer = Interval::default(),
             ApplyOutput::Leapt => self.time.note_leap_applied(),
             _ => {}
         }
-        self.txn_leader
-            .observe(output, &mut TxnContext { now, partition, actions: &mut self.actions });
+        self.txn_leader.observe(output, &mut TxnContext { now, state, actions: &mut self.actions });
     }
 
     /// Returns whether there are now actions to run.
     pub fn on_leaders_changed(
         &mut self,
         new_leaders: &BTreeSet<RaftGroupId>,
-        partition: &Partition,
+        state: &RaftGroupState,
         now: Instant,
     ) -> bool {
         self.txn_leader.on_leader_changes(
             new_leaders,
-            &mut TxnContext { now, partition, actions: &mut self.actions },
+            &mut TxnContext { now, state, actions: &mut self.actions },
         );
         !self.actions.is_empty()
     }
@@ -256,55 +251,51 @@ impl LeaderState {
     /// transferred.
     pub fn flush_lingering(
         &mut self,
-        partition: &Partition,
+        state: &RaftGroupState,
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
         let now = cx.now.instant;
-        self.txn_leader.flush_forgets(&mut TxnContext {
-            now,
-            partition,
-            actions: &mut self.actions,
-        });
-        self.run_actions(partition, routes, cx);
+        self.txn_leader.flush_forgets(&mut TxnContext { now, state, actions: &mut self.actions });
+        self.run_actions(state, routes, cx);
         self.entries.stop_lingering(now);
         self.paused_until = now;
     }
 
-    pub fn serve_reads(&mut self, partition: &Partition, raft: &RaftGroup, cx: &mut Context) {
+    pub fn serve_reads(&mut self, state: &RaftGroupState, raft: &RaftGroup, cx: &mut Context) {
         if !self.reads.has_confirmed(self.rounds.confirmed()) {
             return;
         }
-        let time = self.time.read_time(partition, cx);
-        let locking = self.reads.serve(partition, raft, &mut self.rounds, time, cx);
+        let time = self.time.read_time(state, cx);
+        let locking = self.reads.serve(state, raft, &mut self.rounds, time, cx);
         for (caller, plan, deadline) in locking {
-            self.coordinate(Requester::Get(caller), plan, deadline, partition, cx);
+            self.coordinate(Requester::Get(caller), plan, deadline, state, cx);
         }
     }
 
     /// Returns whether there are now actions to run.
-    pub fn tick(&mut self, partition: &Partition, cx: &mut Context) -> bool {
+    pub fn tick(&mut self, state: &RaftGroupState, cx: &mut Context) -> bool {
         let now = cx.now.instant;
-        self.txn_leader.tick(&mut TxnContext { now, partition, actions: &mut self.actions });
+        self.txn_leader.tick(&mut TxnContext { now, state, actions: &mut self.actions });
         if self.reads.is_waiting() {
-            self.reads.refuse_doubtful(partition, self.time.read_time(partition, cx), cx);
+            self.reads.refuse_doubtful(state, self.time.read_time(state, cx), cx);
         }
-        self.reads.refuse(now, &NotAttempted::unavailable(partition.id()), cx);
+        self.reads.refuse(now, &NotAttempted::unavailable(state.id()), cx);
         self.vote_window.set_round_trip(cx.state.health.round_trip);
         self.vote_window.note_disk_wait(cx.state.wal.oldest_unsynced_wait(now));
         let hot = self.hot_detector.take_due(now, cx.state.config.hot_batches_per_second);
         cx.effects.extend(hot.into_iter().map(Effect::Hot));
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
-            let is_due = self.time.now(cx).is_some_and(|now| partition.has_expired(now.earliest));
-            let expire = (is_due && !cx.defers_to_standby()).then_some(PartitionCommand::Sweep);
-            let commands = expire.into_iter().chain(self.numbering.reconcile(partition, cx));
+            let is_due = self.time.now(cx).is_some_and(|now| state.has_expired(now.earliest));
+            let expire = (is_due && !cx.defers_to_standby()).then_some(RaftGroupCommand::Sweep);
+            let commands = expire.into_iter().chain(self.numbering.reconcile(state, cx));
             self.actions.extend(commands.map(TxnAction::Propose));
-            if !self.numbering.conflicts(partition, &cx.state.map) {
-                self.follow_drops(partition, cx);
-                self.drops.find_lost_drops(partition, cx);
+            if !self.numbering.conflicts(state, &cx.state.map) {
+                self.follow_drops(state, cx);
+                self.drops.find_lost_drops(state, cx);
             }
         }
-        self.actions.extend(self.time.confirm(partition, cx).map(TxnAction::Propose));
+        self.actions.extend(self.time.confirm(state, cx).map(TxnAction::Propose));
         !self.actions.is_empty()
             || self.entries.is_due(now)
             || !self.reads.scans.is_empty()
@@ -314,21 +305,21 @@ impl LeaderState {
     }
 
     /// Logs the drops that the map shows, and reports those that the control group waits for.
-    fn follow_drops(&mut self, partition: &Partition, cx: &mut Context) {
+    fn follow_drops(&mut self, state: &RaftGroupState, cx: &mut Context) {
         let map = &cx.state.map;
-        let agrees = self.numbering.agrees(partition, map);
-        let dropped = self.drops.left_over(partition, map, agrees).into_iter();
+        let agrees = self.numbering.agrees(state, map);
+        let dropped = self.drops.left_over(state, map, agrees).into_iter();
         // Drop even a collection that has no data here, so that it never gets any.
         let (mut logged, unlogged): (Vec<_>, Vec<_>) =
-            map.pending_drops().partition(|&it| partition.has_dropped(it));
-        let commands = dropped.chain(unlogged).map(PartitionCommand::Drop);
+            map.pending_drops().partition(|&it| state.has_dropped(it));
+        let commands = dropped.chain(unlogged).map(RaftGroupCommand::Drop);
         self.actions.extend(commands.map(TxnAction::Propose));
         // The report lets the drop be acknowledged, after which no batch may commit to the name.
-        logged.retain(|&it| !partition.has_vote_on(it));
+        logged.retain(|&it| !state.has_vote_on(it));
         if !logged.is_empty() && self.drop_report_timer.is_due(cx.now.instant, DROP_REPORT_PERIOD) {
-            let highest = partition.highest_number();
+            let highest = state.highest_number();
             for node in cx.replicas(GroupId::Control).to_vec() {
-                let report = PeerMessage::Dropped(partition.id(), logged.clone(), highest);
+                let report = PeerMessage::Dropped(state.id(), logged.clone(), highest);
                 cx.send(node, GroupId::Control, report);
             }
         }
@@ -337,11 +328,11 @@ impl LeaderState {
     /// Ends and begins ReadIndex rounds.
     pub fn advance_rounds(
         &mut self,
-        partition: &Partition,
+        state: &RaftGroupState,
         raft: &mut RaftGroup,
         cx: &mut Context,
     ) {
-        self.time.advance(&mut self.rounds, partition, raft, cx);
+        self.time.advance(&mut self.rounds, state, raft, cx);
         self.time.release_votes(&self.rounds, &mut self.actions);
     }
 
@@ -359,7 +350,7 @@ impl LeaderState {
     /// or a batch may be waiting for it.
     pub fn next_entry(
         &mut self,
-        partition: &Partition,
+        state: &RaftGroupState,
         raft: &RaftGroup,
         cx: &Context,
     ) -> Option<Vec<u8>> {
@@ -372,7 +363,7 @@ impl LeaderState {
         let is_wanted = !self.entries.is_empty()
             && (self.entries.is_due(cx.now.instant)
                 || self.reads.is_waiting()
-                || partition.has_queue());
+                || state.has_queue());
         let round = self.rounds.confirmed();
         if is_wanted { self.entries.pop(self.time.stamp(raft, cx)?, round) } else { None }
     }
@@ -386,24 +377,24 @@ impl LeaderState {
     /// Runs the actions that two-phase commit has asked for since the last call.
     pub fn run_actions(
         &mut self,
-        partition: &Partition,
+        state: &RaftGroupState,
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
         if self.actions.is_empty() {
             return;
         }
-        let (id, reservation, mut last_begun) = (partition.id(), self.numbering.settled, None);
+        let (id, reservation, mut last_begun) = (state.id(), self.numbering.settled, None);
         for action in self.actions.drain(..) {
-            if let TxnAction::Propose(PartitionCommand::Decide(decide)) = &action
+            if let TxnAction::Propose(RaftGroupCommand::Decide(decide)) = &action
                 && !decide.participants.is_empty()
             {
-                self.hot_detector.count(partition.home_of(&decide.sub_batch));
+                self.hot_detector.count(state.home_of(&decide.sub_batch));
             }
             match action {
                 TxnAction::Propose(command) => {
                     let (command, round) =
-                        self.time.schedule(command, partition, &mut self.rounds, cx.now.instant);
+                        self.time.schedule(command, state, &mut self.rounds, cx.now.instant);
                     self.entries.push(&command, round, self.rounds.confirmed(), cx.now.instant);
                 }
                 action => {
@@ -423,7 +414,7 @@ impl LeaderState {
                             self.time.note_prepare_sent(attempt, &mut self.rounds);
                         }
                     }
-                    if let Some(action) = self.time.check_vote(action, partition, cx) {
+                    if let Some(action) = self.time.check_vote(action, state, cx) {
                         run_action(action, id, reservation, routes, cx);
                     }
                 }
@@ -435,15 +426,14 @@ impl LeaderState {
     pub fn step_down(
         mut self,
         leader: Option<NodeId>,
-        partition: &Partition,
+        state: &RaftGroupState,
         routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
-        let (now, id) = (cx.now.instant, partition.id());
-        self.txn_leader
-            .resign(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
+        let (now, id) = (cx.now.instant, state.id());
+        self.txn_leader.resign(leader, &mut TxnContext { now, state, actions: &mut self.actions });
         for action in self.actions {
-            if let Some(action) = self.time.check_vote(action, partition, cx) {
+            if let Some(action) = self.time.check_vote(action, state, cx) {
                 run_action(action, id, self.numbering.settled, routes, cx);
             }
         }
@@ -456,10 +446,10 @@ impl LeaderState {
         requester: Requester,
         plan: BatchPlan,
         deadline: Instant,
-        partition: &Partition,
+        state: &RaftGroupState,
         cx: &Context,
     ) {
-        let txn_cx = &mut TxnContext { now: cx.now.instant, partition, actions: &mut self.actions };
+        let txn_cx = &mut TxnContext { now: cx.now.instant, state, actions: &mut self.actions };
         self.txn_leader.submit(
             requester,
             plan,
@@ -505,11 +495,11 @@ fn run_action(
 }
 
 /// A node with no site lease says that it does not lead, so that clients wait for the lease.
-fn refusal_for_standby(partition: &Partition, cx: &Context) -> Option<NotAttempted> {
-    if partition.is_fenced() || cx.state.map.standby.is_fenced() {
+fn refusal_for_standby(state: &RaftGroupState, cx: &Context) -> Option<NotAttempted> {
+    if state.is_fenced() || cx.state.map.standby.is_fenced() {
         return Some(FenceChange::refusal());
     }
-    cx.defers_to_standby().then(|| NotAttempted::not_leader(partition.id(), None))
+    cx.defers_to_standby().then(|| NotAttempted::not_leader(state.id(), None))
 }
 
 /// Whether the batch's generated ID claims a time that is more than an ID window ahead.

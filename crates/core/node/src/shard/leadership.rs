@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message};
 use kore_model::{Instant, NotAttempted, PartitionId, RaftGroupId, Term, TierCommand};
-use kore_partition::{PartitionCommand, TimeBounds};
+use kore_partition::{RaftGroupCommand, TimeBounds};
 
 use super::leader_state::{BUSY, LeaderState};
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use super::routes::LeaderRoutes;
 use crate::Caller;
 use crate::context::Context;
@@ -35,7 +35,7 @@ enum LeaderInput {
     Txn(TxnMessage),
 }
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     /// Starts the job if we lead. Otherwise redirects its caller, or holds it until there is a leader.
     pub fn admit_job(
         &mut self,
@@ -52,7 +52,7 @@ impl PartitionReplica {
         } else if is_open && let Some(leader_state) = &mut self.leadership.state {
             self.leadership.requests += 1;
             let commit = self.raft.commit_index();
-            leader_state.submit(caller, body, deadline, commit, &self.applier.partition, cx);
+            leader_state.submit(caller, body, deadline, commit, &self.applier.state, cx);
         } else if self.raft.is_leader() || self.raft.is_candidate() {
             self.hold(LeaderInput::Job { caller, body, deadline }, cx);
         } else {
@@ -65,8 +65,8 @@ impl PartitionReplica {
     #[inline]
     pub fn admit_message(&mut self, txn: TxnMessage, cx: &mut Context) {
         let is_open = self.is_open(cx);
-        let is_foreign = txn.reservation > 0
-            && !self.applier.partition.reservations().has_version(txn.reservation);
+        let is_foreign =
+            txn.reservation > 0 && !self.applier.state.reservations().has_version(txn.reservation);
         if is_open && (is_foreign || self.has_foreign_map(cx)) {
             return;
         }
@@ -76,8 +76,8 @@ impl PartitionReplica {
             && !(matches!(txn.message, Message::Prepare { .. }) && cx.log_fill() == LogFill::Full)
         {
             self.leadership.requests += 1;
-            let (reads, partition) = (&mut cx.state.read_budget, &self.applier.partition);
-            leader_state.receive(txn.from, txn.message, reads, partition, cx.now.instant);
+            let (reads, state) = (&mut cx.state.read_budget, &self.applier.state);
+            leader_state.receive(txn.from, txn.message, reads, state, cx.now.instant);
         } else {
             self.relay_or_hold(txn, cx);
         }
@@ -121,19 +121,19 @@ impl PartitionReplica {
             }
             return;
         };
-        leader_state.advance_rounds(&self.applier.partition, &mut self.raft, cx);
-        leader_state.serve_reads(&self.applier.partition, &self.raft, cx);
-        self.scanner.serve(&mut leader_state.reads.scans, &mut self.applier.partition, cx);
-        let partition = &self.applier.partition;
+        leader_state.advance_rounds(&self.applier.state, &mut self.raft, cx);
+        leader_state.serve_reads(&self.applier.state, &self.raft, cx);
+        self.scanner.serve(&mut leader_state.reads.scans, &mut self.applier.state, cx);
+        let state = &self.applier.state;
         if is_ending {
-            leader_state.flush_lingering(partition, routes, cx);
+            leader_state.flush_lingering(state, routes, cx);
         }
-        leader_state.run_actions(partition, routes, cx);
+        leader_state.run_actions(state, routes, cx);
         if leader_state.rounds.is_wanted() {
-            leader_state.advance_rounds(partition, &mut self.raft, cx);
+            leader_state.advance_rounds(state, &mut self.raft, cx);
         }
         while self.raft.can_propose()
-            && let Some(entry) = leader_state.next_entry(partition, &self.raft, cx)
+            && let Some(entry) = leader_state.next_entry(state, &self.raft, cx)
         {
             assert_eq!(leader_state.term, self.raft.term(), "a command outlived its term");
             self.raft.propose(entry, cx);
@@ -161,13 +161,13 @@ impl PartitionReplica {
         self.leadership
             .state
             .as_mut()
-            .is_some_and(|it| it.tick(&self.applier.partition, cx) || has_held)
+            .is_some_and(|it| it.tick(&self.applier.state, cx) || has_held)
     }
 
     /// Answers everyone who still waits.
     pub fn end_leadership(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
         if let Some(leader_state) = self.leadership.state.take() {
-            leader_state.step_down(None, &self.applier.partition, routes, cx);
+            leader_state.step_down(None, &self.applier.state, routes, cx);
         }
         self.leadership.held.drain(..).for_each(|(_, input)| input.refuse(BUSY, cx));
     }
@@ -184,7 +184,7 @@ impl PartitionReplica {
 
     /// What this replica has read as a participant, if it leads.
     pub fn held_reads(&self) -> Option<HeldReads> {
-        self.leadership.state.as_ref().map(|it| it.held_reads(&self.applier.partition))
+        self.leadership.state.as_ref().map(|it| it.held_reads(&self.applier.state))
     }
 
     /// Whether we lead, and the batch needs a partition whose votes are overdue.
@@ -197,7 +197,7 @@ impl PartitionReplica {
         self.leadership
             .state
             .as_mut()
-            .is_some_and(|it| it.shed_stuck(room, &self.applier.partition, now))
+            .is_some_and(|it| it.shed_stuck(room, &self.applier.state, now))
     }
 
     /// False while we lead, and late votes limit our batches to those that are in flight.
@@ -214,11 +214,11 @@ impl PartitionReplica {
 
     /// Whether we lead, and our map is not of the partition's history.
     pub fn has_foreign_map(&mut self, cx: &Context) -> bool {
-        let partition = &self.applier.partition;
+        let state = &self.applier.state;
         self.leadership
             .state
             .as_mut()
-            .is_some_and(|it| it.numbering.conflicts(partition, &cx.state.map))
+            .is_some_and(|it| it.numbering.conflicts(state, &cx.state.map))
     }
 
     /// Holds back this leader's proposals until `end`, if we lead.
@@ -240,7 +240,7 @@ impl PartitionReplica {
     /// Proposes the command if we lead in `term`.
     pub fn propose_for_tier(&mut self, term: Term, command: Box<TierCommand>) {
         if let Some(leader_state) = self.leadership.state.as_mut().filter(|it| it.term == term) {
-            leader_state.propose(PartitionCommand::Tier(command));
+            leader_state.propose(RaftGroupCommand::Tier(command));
         }
     }
 
@@ -270,7 +270,7 @@ impl PartitionReplica {
         self.leadership
             .state
             .as_mut()
-            .is_some_and(|it| it.on_leaders_changed(new_leaders, &self.applier.partition, now))
+            .is_some_and(|it| it.on_leaders_changed(new_leaders, &self.applier.state, now))
     }
 
     /// Creates or drops the leader state to match Raft's role, and retries the held inputs once
@@ -283,7 +283,7 @@ impl PartitionReplica {
             self.leadership.state.take_if(|leader_state| Some(leader_state.term) != term)
         {
             let successor = self.raft.leader().or(self.raft.transferee());
-            ended.step_down(successor, &self.applier.partition, routes, cx);
+            ended.step_down(successor, &self.applier.state, routes, cx);
         }
         if let (None, Some(term)) = (&self.leadership.state, term) {
             if cx.peers(self.id().into()).is_empty() {
@@ -292,9 +292,8 @@ impl PartitionReplica {
                 self.applier.truncate_events(cx.effects);
             }
             self.record_unsettled();
-            super::tier::announce_leading(&self.applier.partition, term, cx.effects);
-            self.leadership.state =
-                Some(Box::new(LeaderState::new(term, &self.applier.partition, cx)));
+            super::tier::announce_leading(&self.applier.state, term, cx.effects);
+            self.leadership.state = Some(Box::new(LeaderState::new(term, &self.applier.state, cx)));
         }
         let is_led = self.raft.leader().is_some() && !self.raft.is_leader();
         if !self.leadership.held.is_empty() && (is_led || self.is_open(cx)) {

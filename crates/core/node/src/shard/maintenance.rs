@@ -11,7 +11,7 @@ use rand::Rng;
 
 use super::Shard;
 use super::checkpoints::CheckpointPermits;
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use crate::context::{Context, Interval};
 use crate::local_message::LocalMessage;
 use crate::replica::RAFT_TICK;
@@ -31,7 +31,7 @@ pub(super) struct Maintenance {
     timer: Interval,
     /// When the log was last trimmed, and how much the node had logged by then.
     trimmed: (Instant, u64),
-    /// The sizes in the last [`Effect::LargestPartition`], [`Effect::Unsaved`] and
+    /// The sizes in the last [`Effect::LargestRaftGroup`], [`Effect::Unsaved`] and
     /// [`Effect::ReserveMemory`].
     largest_bytes: usize,
     unsaved_bytes: usize,
@@ -102,18 +102,18 @@ impl Shard {
 
     fn report_largest(&mut self, cx: &mut Context) {
         let (last, slice) = (&mut self.maintenance, cx.state.config.slice_bytes);
-        let largest = self.replicas.iter().map(|it| it.applier.partition.bytes()).max();
+        let largest = self.replicas.iter().map(|it| it.applier.state.bytes()).max();
         let largest = change(&mut last.largest_bytes, largest.unwrap_or(0), slice);
-        cx.effects.extend(largest.map(|bytes| Effect::LargestPartition { bytes }));
+        cx.effects.extend(largest.map(|bytes| Effect::LargestRaftGroup { bytes }));
     }
 
     fn report_sizes(&mut self, cx: &mut Context) {
         self.report_largest(cx);
         let (last, slice) = (&mut self.maintenance, cx.state.config.slice_bytes);
-        let unsaved = self.replicas.iter().map(PartitionReplica::unsaved_bytes).sum();
+        let unsaved = self.replicas.iter().map(RaftGroupReplica::unsaved_bytes).sum();
         let unsaved = change(&mut last.unsaved_bytes, unsaved, slice);
         cx.effects.extend(unsaved.map(|bytes| Effect::Unsaved { bytes }));
-        let reserved = self.replicas.iter().map(PartitionReplica::reserved_memory).sum();
+        let reserved = self.replicas.iter().map(RaftGroupReplica::reserved_memory).sum();
         let reserved = change(&mut last.reserved_memory, reserved, 0);
         cx.effects.extend(reserved.map(|bytes| Effect::ReserveMemory { bytes }));
     }

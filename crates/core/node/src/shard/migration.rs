@@ -17,15 +17,15 @@ use kore_model::RaftGroupId;
 use kore_partition::rare;
 
 use super::Shard;
-use super::partition_replica::PartitionReplica;
-use super::replica_table::PartitionSlot;
+use super::raft_group_replica::RaftGroupReplica;
+use super::replica_table::RaftGroupSlot;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::{Effect, LocalReplicaStatus, WalPosition, WorkerId};
 
 /// A partition's replica, on its way from one shard to another.
 pub struct Migration {
-    replica: Box<PartitionReplica>,
+    replica: Box<RaftGroupReplica>,
     from: WorkerId,
     map_version: u64,
     knows_time: bool,
@@ -44,9 +44,9 @@ impl Shard {
     /// too. Next comes the one that relieves this shard most. The busiest stays, because it would
     /// only overload its new shard.
     pub(super) fn migrate_out(&mut self, to: WorkerId, is_overloaded: bool, cx: &mut Context) {
-        let weight = |replica: &PartitionReplica| replica.load;
+        let weight = |replica: &RaftGroupReplica| replica.load;
         let busiest =
-            self.replicas.iter().max_by_key(|replica| weight(replica)).map(PartitionReplica::id);
+            self.replicas.iter().max_by_key(|replica| weight(replica)).map(RaftGroupReplica::id);
         let is_theirs = |id: RaftGroupId| WorkerId::of(id.into(), cx.state.config.shards) == to;
         let chosen = (self.replicas.iter())
             .filter(|replica| {
@@ -56,22 +56,18 @@ impl Shard {
             .max_by_key(|replica| {
                 (is_theirs(replica.id()), replica.raft.is_leader(), weight(replica))
             });
-        let Some(id) = chosen.map(PartitionReplica::id).filter(|_| to != cx.state.worker) else {
+        let Some(id) = chosen.map(RaftGroupReplica::id).filter(|_| to != cx.state.worker) else {
             return;
         };
 
         rare!("a partition migrated to another shard");
         let mut replica =
-            self.replicas.remove(id, PartitionSlot::Elsewhere(to)).expect("it was just chosen");
+            self.replicas.remove(id, RaftGroupSlot::Elsewhere(to)).expect("it was just chosen");
         let migrating =
             MigratingReplica { needs_from: replica.raft.needs_from(), status: replica.status(cx) };
         self.migrating.insert(id, migrating);
         replica.raft.make_locations_absolute(cx);
-        cx.effects.push(Effect::Migrate {
-            partition: id,
-            to,
-            migration: Migration::new(replica, cx),
-        });
+        cx.effects.push(Effect::Migrate { group: id, to, migration: Migration::new(replica, cx) });
     }
 
     pub(super) fn migrate_in(&mut self, migration: Migration, cx: &mut Context) {
@@ -79,7 +75,7 @@ impl Shard {
         let lacks_time = migration.knows_time && cx.state.clock.is_none();
         if cx.state.map.version < migration.map_version || lacks_time {
             let migration = Migration { from: cx.state.worker, ..migration };
-            return cx.effects.push(Effect::Migrate { partition: id, to: from, migration });
+            return cx.effects.push(Effect::Migrate { group: id, to: from, migration });
         }
         let Migration { replica, .. } = migration;
         self.migrating.remove(&id);
@@ -92,17 +88,17 @@ impl Shard {
 }
 
 impl Migration {
-    fn new(replica: Box<PartitionReplica>, cx: &Context) -> Self {
+    fn new(replica: Box<RaftGroupReplica>, cx: &Context) -> Self {
         let (map_version, knows_time) = (cx.state.map.version, cx.state.clock.is_some());
         Self { replica, from: cx.state.worker, map_version, knows_time }
     }
 }
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     fn can_migrate(&self, cx: &Context) -> bool {
         self.raft.is_proven()
             && self.transfer.is_none()
-            && !self.applier.partition.is_unloaded()
+            && !self.applier.state.is_unloaded()
             && !self.checkpoints.is_busy()
             && cx.state.wal.has_synced(self.id().into())
     }
@@ -132,7 +128,7 @@ mod tests {
         shard.finish(cx);
         let replica = shard
             .replicas
-            .remove(RaftGroupId(0), PartitionSlot::Elsewhere(to))
+            .remove(RaftGroupId(0), RaftGroupSlot::Elsewhere(to))
             .expect("it is hosted");
         let needed = replica.raft.needs_from();
         let migration = Migration::new(replica, cx);
@@ -162,7 +158,7 @@ mod tests {
         let mut shard = Shard::new(1, from, SHARDS);
         shard.follow_map(cx);
         shard.finish(cx);
-        let replica = shard.replicas.remove(RaftGroupId(0), PartitionSlot::Elsewhere(to));
+        let replica = shard.replicas.remove(RaftGroupId(0), RaftGroupSlot::Elsewhere(to));
         let migration = Migration::new(replica.expect("it is hosted"), cx);
 
         let (state, mut effects) = (&mut worker_state(to), Vec::new());
@@ -183,7 +179,7 @@ mod tests {
         shard.finish(cx);
         let replica = shard
             .replicas
-            .remove(RaftGroupId(0), PartitionSlot::Elsewhere(to))
+            .remove(RaftGroupId(0), RaftGroupSlot::Elsewhere(to))
             .expect("it is hosted");
         let migration = Migration::new(replica, cx);
 

@@ -33,8 +33,8 @@ mod leadership;
 mod maintenance;
 mod migration;
 mod numbering;
-mod partition_replica;
 mod publishing;
+mod raft_group_replica;
 mod reads;
 mod rebuild;
 mod receipts;
@@ -61,7 +61,7 @@ use kore_control::GroupId;
 use kore_model::{
     CutResponse, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
 };
-use kore_partition::{CheckpointLoader, Partition, rare};
+use kore_partition::{CheckpointLoader, RaftGroupState, rare};
 
 use self::admission::{AdmissionQueue, QueuedRequest};
 use self::applier::Applier;
@@ -70,8 +70,8 @@ use self::in_flight::InFlightBudget;
 use self::maintenance::Maintenance;
 use self::migration::MigratingReplica;
 pub use self::migration::Migration;
-use self::partition_replica::PartitionReplica;
-use self::replica_table::{PartitionSlot, ReplicaTable};
+use self::raft_group_replica::RaftGroupReplica;
+use self::replica_table::{RaftGroupSlot, ReplicaTable};
 use self::routes::LeaderRoutes;
 use self::snapshot_transfer::TransferThrottle;
 use crate::context::{Context, WorkerState};
@@ -92,7 +92,7 @@ pub(crate) struct Shard {
     migrating: BTreeMap<RaftGroupId, MigratingReplica>,
     /// The partitions that were recovered from the disk, and wait for a map that says whether they
     /// are ours.
-    recovered: BTreeMap<RaftGroupId, RecoveredPartition>,
+    recovered: BTreeMap<RaftGroupId, RecoveredRaftGroup>,
     /// The partitions that were discarded while a checkpoint write was still under way.
     closing: BTreeSet<RaftGroupId>,
     /// The partitions that we learned in this iteration to have new leaders.
@@ -114,7 +114,7 @@ pub(crate) struct Shard {
 }
 
 /// A partition's state and Raft log, as rebuilt from its checkpoint and the write-ahead log.
-struct RecoveredPartition {
+struct RecoveredRaftGroup {
     applier: Applier,
     log: LogStorage,
     /// The checkpoint's log index, and the size of its blocks.
@@ -125,10 +125,10 @@ struct RecoveredPartition {
     skipped: Option<Vec<LogEntry>>,
 }
 
-impl RecoveredPartition {
+impl RecoveredRaftGroup {
     fn empty(id: RaftGroupId, state: &WorkerState) -> Self {
         let applier =
-            Applier::new(Partition::new(id, state.map.layout(), state.map.settings.id_window));
+            Applier::new(RaftGroupState::new(id, state.map.layout(), state.map.settings.id_window));
         Self {
             applier,
             log: LogStorage::default(),
@@ -159,11 +159,11 @@ impl Shard {
             bytes += block.len();
         }
         let recovered =
-            self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
-        if let Some(partition) = loader.finish().filter(|_| bytes > 0) {
-            recovered.checkpoint = Some((partition.index(), bytes));
-            let saved = tier::SavedLists::of(&partition);
-            recovered.applier.replace(partition, effects);
+            self.recovered.entry(id).or_insert_with(|| RecoveredRaftGroup::empty(id, state));
+        if let Some(group_state) = loader.finish().filter(|_| bytes > 0) {
+            recovered.checkpoint = Some((group_state.index(), bytes));
+            let saved = tier::SavedLists::of(&group_state);
+            recovered.applier.replace(group_state, effects);
             saved.announce(effects);
         }
         Ok(())
@@ -179,13 +179,13 @@ impl Shard {
     ) -> Result<(), Corrupt> {
         let id = group.data_group().expect("a shard replays only partitions");
         let recovered =
-            self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
+            self.recovered.entry(id).or_insert_with(|| RecoveredRaftGroup::empty(id, state));
         if matches!(record, WalRecord::Discard) {
             recovered.replay_discard(state, effects);
             return Ok(());
         }
         if let WalRecord::Diverged(gap) = record {
-            let empty = Partition::new(id, state.map.layout(), state.map.settings.id_window);
+            let empty = RaftGroupState::new(id, state.map.layout(), state.map.settings.id_window);
             if recovered.applier.reset_if_diverged(gap, empty, effects) {
                 (recovered.checkpoint, recovered.skipped) = (None, None);
             }
@@ -210,7 +210,7 @@ impl Shard {
     ) {
         let id = group.data_group().expect("a shard salvages only partitions");
         let recovered =
-            self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
+            self.recovered.entry(id).or_insert_with(|| RecoveredRaftGroup::empty(id, state));
         recovered.salvage.add(record, holes);
     }
 
@@ -218,8 +218,8 @@ impl Shard {
         if self.is_halted && !matches!(input, Input::Status { .. } | Input::ListUnsettled { .. }) {
             return;
         }
-        if let Some(PartitionSlot::Elsewhere(to)) =
-            input.partition().map(|id| self.replicas.slot(id))
+        if let Some(RaftGroupSlot::Elsewhere(to)) =
+            input.data_group().map(|id| self.replicas.slot(id))
         {
             return cx.forward(to, input);
         }
@@ -280,30 +280,31 @@ impl Shard {
             Input::Read { group, ticket, spans } => {
                 self.with_replica(group, |replica| replica.raft.send_old_entries(ticket, &spans));
             }
-            Input::CheckpointWritten { partition } | Input::CheckpointRefused { partition }
-                if self.closing.remove(&partition) =>
+            Input::CheckpointWritten { group: raft_group }
+            | Input::CheckpointRefused { group: raft_group }
+                if self.closing.remove(&raft_group) =>
             {
                 self.follow_map(cx)
             }
-            Input::CheckpointRefused { partition } => {
-                self.with_replica(partition.into(), |it| it.on_checkpoint_refused(cx))
+            Input::CheckpointRefused { group: raft_group } => {
+                self.with_replica(raft_group.into(), |it| it.on_checkpoint_refused(cx))
             }
-            Input::CheckpointWritten { partition } => {
-                self.with_replica(partition.into(), |it| it.on_checkpoint_written(cx));
-                if self.replicas.get(partition).is_some_and(|it| !it.checkpoints.is_busy()) {
+            Input::CheckpointWritten { group: raft_group } => {
+                self.with_replica(raft_group.into(), |it| it.on_checkpoint_written(cx));
+                if self.replicas.get(raft_group).is_some_and(|it| !it.checkpoints.is_busy()) {
                     self.start_checkpoints(cx);
                 }
             }
-            Input::CheckpointRead { partition, to, from, chunk } if to == cx.id() => {
-                self.with_replica(partition.into(), |it| it.on_own_file_read(from, chunk, cx));
+            Input::CheckpointRead { group: raft_group, to, from, chunk } if to == cx.id() => {
+                self.with_replica(raft_group.into(), |it| it.on_own_file_read(from, chunk, cx));
             }
-            Input::CheckpointRead { partition, to, from, chunk } => {
-                self.with_replica(partition.into(), |replica| {
+            Input::CheckpointRead { group: raft_group, to, from, chunk } => {
+                self.with_replica(raft_group.into(), |replica| {
                     replica.send_snapshot_chunk(to, from, chunk, cx)
                 });
             }
-            Input::CheckpointLost { partition } => {
-                self.with_replica(partition.into(), |it| it.lose_checkpoint(cx));
+            Input::CheckpointLost { group: raft_group } => {
+                self.with_replica(raft_group.into(), |it| it.lose_checkpoint(cx));
             }
             Input::Status { caller } => {
                 let present = self.replicas.iter().map(|replica| replica.status(cx));
@@ -325,7 +326,7 @@ impl Shard {
                 cx.effects.push(Effect::Status { caller, status });
             }
             Input::MemoryRoom(_) => {
-                let bytes = self.replicas.iter().map(|it| it.applier.partition.staged_bytes());
+                let bytes = self.replicas.iter().map(|it| it.applier.state.staged_bytes());
                 cx.effects.push(Effect::StagedBytes(bytes.sum()));
             }
             Input::MigrateOut { to, is_overloaded } => self.migrate_out(to, is_overloaded, cx),
@@ -401,14 +402,14 @@ impl Shard {
         let layout = cx.state.map.layout();
         let id = layout.group_of(partition);
         let QueuedRequest { caller, mut body, deadline } = request;
-        if let PartitionSlot::Elsewhere(to) = self.replicas.slot(id) {
+        if let RaftGroupSlot::Elsewhere(to) = self.replicas.slot(id) {
             let job = Job::for_partition(layout, partition, body);
             return cx.forward(to, Input::Job { caller, job, deadline });
         }
         let budget = cx.state.config.queued_bytes;
         if let (JobBody::Batch(plan), Some(replica)) = (&mut body, self.replicas.get(id)) {
             if replica.raft.is_leader() {
-                plan.count_own_reads(&replica.applier.partition);
+                plan.count_own_reads(&replica.applier.state);
             }
             if !self.in_flight.admit(replica, plan, &self.replicas, budget) {
                 return cx.refuse(caller, leader_state::BUSY);
@@ -428,7 +429,7 @@ impl Shard {
         if self.is_halted {
             return;
         }
-        if let PartitionSlot::Elsewhere(to) = self.replicas.slot(id) {
+        if let RaftGroupSlot::Elsewhere(to) = self.replicas.slot(id) {
             return cx.forward(to, Input::Peer { from, envelope: Envelope { group, body } });
         }
         match body {
@@ -474,7 +475,7 @@ impl Shard {
                 self.with_replica(group, |it| it.confirm_numbering(version))
             }
             PeerMessage::Elected { term } if !cx.holds(group) => {
-                cx.effects.push(Effect::LeaderElsewhere { partition: id, leader: from, term });
+                cx.effects.push(Effect::LeaderElsewhere { group: id, leader: from, term });
                 cx.send_to_shards(&LocalMessage::Elected(id, from));
             }
             // The rest are for the system worker.
@@ -495,12 +496,12 @@ impl Shard {
                 self.replicas.visit_all(|replica| replica.raft.note_peer_down(peer, cx));
             }
             LocalMessage::PeerSilent(peer) => self.routes.note_down(peer, cx.now.instant),
-            LocalMessage::Elected(partition, leader) => {
-                self.routes.learn(partition, leader, cx);
-                self.new_leaders.insert(partition);
+            LocalMessage::Elected(group, leader) => {
+                self.routes.learn(group, leader, cx);
+                self.new_leaders.insert(group);
             }
-            LocalMessage::Leaderless(partition) => self.routes.note_leaderless(partition),
-            LocalMessage::MigrationDone(partition) => _ = self.migrating.remove(&partition),
+            LocalMessage::Leaderless(group) => self.routes.note_leaderless(group),
+            LocalMessage::MigrationDone(group) => _ = self.migrating.remove(&group),
             LocalMessage::TrustDisk => {
                 self.is_applying_trust = true;
                 self.replicas.visit_all(|_| true);
@@ -573,7 +574,7 @@ impl Shard {
     /// have read, so each has only its share.
     fn count_reads(&self, cx: &mut Context) {
         let limit = cx.state.config.queued_bytes / cx.state.map.ring.len().max(1);
-        let held = self.replicas.iter().filter_map(PartitionReplica::held_reads);
+        let held = self.replicas.iter().filter_map(RaftGroupReplica::held_reads);
         cx.state.read_budget = ReadBudget::new(limit, held);
     }
 
@@ -588,18 +589,18 @@ impl Shard {
     fn open_or_discard(&mut self, id: RaftGroupId, cx: &mut Context) {
         let recovered = self.recovered.remove(&id);
         match (cx.holds(id.into()), self.replicas.slot(id)) {
-            (_, PartitionSlot::Elsewhere(_)) | (true, PartitionSlot::Present(_)) => {}
+            (_, RaftGroupSlot::Elsewhere(_)) | (true, RaftGroupSlot::Present(_)) => {}
             // A checkpoint write that is under way must be answered before the partition is opened
             // again.
-            (true, PartitionSlot::Vacant) if self.closing.contains(&id) => {}
-            (true, PartitionSlot::Vacant) => {
+            (true, RaftGroupSlot::Vacant) if self.closing.contains(&id) => {}
+            (true, RaftGroupSlot::Vacant) => {
                 let recovered =
-                    recovered.unwrap_or_else(|| RecoveredPartition::empty(id, cx.state));
-                self.replicas.insert(Box::new(PartitionReplica::new(recovered, cx)));
+                    recovered.unwrap_or_else(|| RecoveredRaftGroup::empty(id, cx.state));
+                self.replicas.insert(Box::new(RaftGroupReplica::new(recovered, cx)));
             }
-            (false, PartitionSlot::Vacant) if recovered.is_none() => {}
+            (false, RaftGroupSlot::Vacant) if recovered.is_none() => {}
             // The map may be from before the partition came here, and ours may be its last copy.
-            (false, PartitionSlot::Vacant) if cx.state.disk.may_have_lost_map => {
+            (false, RaftGroupSlot::Vacant) if cx.state.disk.may_have_lost_map => {
                 rare!("a damaged node kept a partition that its map lacked");
                 self.recovered.extend(recovered.map(|it| (id, it)));
             }
@@ -609,7 +610,7 @@ impl Shard {
 
     fn discard(&mut self, id: RaftGroupId, cx: &mut Context) {
         rare!("a replica was discarded");
-        if let Some(replica) = self.replicas.remove(id, PartitionSlot::Vacant) {
+        if let Some(replica) = self.replicas.remove(id, RaftGroupSlot::Vacant) {
             if replica.checkpoints.is_busy() {
                 self.closing.insert(id);
             }
@@ -622,7 +623,7 @@ impl Shard {
     }
 
     /// Acts on the group's replica, if this shard has one, and marks it as ready.
-    fn with_replica(&mut self, group: GroupId, act: impl FnOnce(&mut PartitionReplica)) {
+    fn with_replica(&mut self, group: GroupId, act: impl FnOnce(&mut RaftGroupReplica)) {
         if let Some(replica) = group.data_group().and_then(|id| self.replicas.mark_ready(id)) {
             act(replica);
         }

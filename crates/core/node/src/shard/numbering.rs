@@ -11,7 +11,7 @@
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::Reservations;
-use kore_partition::{Partition, PartitionCommand};
+use kore_partition::{RaftGroupCommand, RaftGroupState};
 use tracing::warn;
 
 use crate::context::Context;
@@ -31,30 +31,30 @@ pub(super) struct NumberingCheck {
 
 impl NumberingCheck {
     /// Whether the partition has the same reservations as the map.
-    pub fn agrees(&mut self, partition: &Partition, map: &ClusterMap) -> bool {
+    pub fn agrees(&mut self, state: &RaftGroupState, map: &ClusterMap) -> bool {
         if self.map_version != map.version {
             let (reservations, settled) = (map.reservations.clone(), map.settled_reservation());
             *self = Self { map_version: map.version, reservations, settled, confirmed: None };
         }
-        partition.reservations().last_version() == self.reservations.last_version()
+        state.reservations().last_version() == self.reservations.last_version()
     }
 
     /// Whether the map and the partition are of different histories.
-    pub fn conflicts(&mut self, partition: &Partition, map: &ClusterMap) -> bool {
-        !self.agrees(partition, map)
-            && (partition.reservations().first_missing_from(&self.reservations))
-                .is_some_and(|number| self.has_more(partition) || map.names_number_above(number))
+    pub fn conflicts(&mut self, state: &RaftGroupState, map: &ClusterMap) -> bool {
+        !self.agrees(state, map)
+            && (state.reservations().first_missing_from(&self.reservations))
+                .is_some_and(|number| self.has_more(state) || map.names_number_above(number))
     }
 
     /// Returns the command that makes the partition agree with the map, if it may be proposed. In a
     /// conflict that takes the control group's word, which this asks for.
     pub fn reconcile(
         &mut self,
-        partition: &Partition,
+        state: &RaftGroupState,
         cx: &mut Context,
-    ) -> Option<PartitionCommand> {
-        if self.conflicts(partition, &cx.state.map) {
-            let (id, highest) = (partition.id(), partition.highest_number());
+    ) -> Option<RaftGroupCommand> {
+        if self.conflicts(state, &cx.state.map) {
+            let (id, highest) = (state.id(), state.highest_number());
             if self.confirmed.take() != Some(self.reservations.last_version()) {
                 for node in cx.replicas(GroupId::Control).to_vec() {
                     cx.send(node, GroupId::Control, PeerMessage::NumberingQuestion(id, highest));
@@ -62,17 +62,17 @@ impl NumberingCheck {
                 return None;
             }
             warn!(
-                "partition {id} drops the tables and streams of a history that the control group has \
-                 lost. If a new one has the number of one of those, this partition refuses it: drop \
+                "state {id} drops the tables and streams of a history that the control group has \
+                 lost. If a new one has the number of one of those, this state refuses it: drop \
                  it, and create it again"
             );
-        } else if self.agrees(partition, &cx.state.map) || !self.has_more(partition) {
+        } else if self.agrees(state, &cx.state.map) || !self.has_more(state) {
             return None;
         }
-        Some(PartitionCommand::SetReservations(self.reservations.clone()))
+        Some(RaftGroupCommand::SetReservations(self.reservations.clone()))
     }
 
-    fn has_more(&self, partition: &Partition) -> bool {
-        self.reservations.first_missing_from(partition.reservations()).is_some()
+    fn has_more(&self, state: &RaftGroupState) -> bool {
+        self.reservations.first_missing_from(state.reservations()).is_some()
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use kore_model::{EventLogId, EventsChange, Offset};
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 
 use crate::Effect;
 
@@ -30,7 +30,7 @@ impl PublishingLogs {
     }
 
     /// For a state that was loaded. It does not say where an unfinished transaction began.
-    pub fn begin_unfinished(&mut self, state: &Partition, effects: &mut Vec<Effect>) {
+    pub fn begin_unfinished(&mut self, state: &RaftGroupState, effects: &mut Vec<Effect>) {
         for &log in state.next_offsets().keys() {
             if state.is_publishing(log) && self.0.insert(log) {
                 effects.push(Effect::Withhold { log, from: Some(Offset(0)) });
@@ -39,7 +39,7 @@ impl PublishingLogs {
     }
 
     /// Releases the logs whose transactions are whole.
-    pub fn end_finished(&mut self, state: &Partition, effects: &mut Vec<Effect>) {
+    pub fn end_finished(&mut self, state: &RaftGroupState, effects: &mut Vec<Effect>) {
         self.0.retain(|&log| {
             let is_publishing = state.is_publishing(log);
             effects.extend((!is_publishing).then_some(Effect::Withhold { log, from: None }));

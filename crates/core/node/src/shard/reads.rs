@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use kore_commit::BatchPlan;
 use kore_model::{Instant, Layout, LogIndex, NotAttempted, Offset, Response, UnknownOutcome};
-use kore_partition::{ApplyPosition, Duplicate, LocalRead, Partition, ReadTime, epoch, rare};
+use kore_partition::{ApplyPosition, Duplicate, LocalRead, RaftGroupState, ReadTime, epoch, rare};
 
 use super::leader_state::BUSY;
 use super::rounds::Rounds;
@@ -123,13 +123,13 @@ impl ReadQueue {
     /// Those are gets that met undecided adds or an expired row, and must lock the key to read it.
     pub fn serve(
         &mut self,
-        partition: &Partition,
+        state: &RaftGroupState,
         raft: &RaftGroup,
         rounds: &mut Rounds,
         time: ReadTime,
         cx: &mut Context,
     ) -> Vec<(Caller, BatchPlan, Instant)> {
-        self.scans.iter_mut().for_each(|scan| scan.follow_retime(partition, time));
+        self.scans.iter_mut().for_each(|scan| scan.follow_retime(state, time));
         let is_due =
             |it: &ArrivedRead| it.round <= rounds.confirmed() && it.index <= raft.applied_index();
         for queue in &mut self.arrived {
@@ -138,16 +138,16 @@ impl ReadQueue {
                 match read.query {
                     ReadQuery::Scan(..)
                         if self.scans.len()
-                            >= SCANS_MAX * partition.layout().partitions_per_group() =>
+                            >= SCANS_MAX * state.layout().partitions_per_group() =>
                     {
                         cx.refuse(read.caller, BUSY)
                     }
-                    ReadQuery::Scan(..) => self.scans.push(PendingScan::new(read, partition, time)),
-                    _ => self.waiting.push((partition.position(), read)),
+                    ReadQuery::Scan(..) => self.scans.push(PendingScan::new(read, state, time)),
+                    _ => self.waiting.push((state.position(), read)),
                 }
             }
         }
-        partition.prefetch_gets(self.waiting.iter().filter_map(|(_, read)| match &read.query {
+        state.prefetch_gets(self.waiting.iter().filter_map(|(_, read)| match &read.query {
             ReadQuery::Row(key) => Some(key),
             _ => None,
         }));
@@ -155,19 +155,17 @@ impl ReadQueue {
         let mut unchecked = Vec::new();
         self.waiting.retain(|(began, PendingRead { caller, query, deadline, is_unconfirmed })| {
             let lookup = match query {
-                ReadQuery::Row(key) => partition.get(key, *began, time).map(Response::Row),
-                ReadQuery::EndOffset(log) => {
-                    partition.end_offset(*log, *began).map(Response::Offset)
-                }
-                ReadQuery::PublishedEnd(log) => partition.published_end(*log).map(Response::Offset),
+                ReadQuery::Row(key) => state.get(key, *began, time).map(Response::Row),
+                ReadQuery::EndOffset(log) => state.end_offset(*log, *began).map(Response::Offset),
+                ReadQuery::PublishedEnd(log) => state.published_end(*log).map(Response::Offset),
                 ReadQuery::StartOffset(log) => {
-                    let start = partition.start_offset(*log).unwrap_or_default();
+                    let start = state.start_offset(*log).unwrap_or_default();
                     LocalRead::Found(Response::Offset(start))
                 }
                 ReadQuery::TermEpoch => {
-                    LocalRead::Found(Response::Offset(Offset(epoch(partition.term()))))
+                    LocalRead::Found(Response::Offset(Offset(epoch(state.term()))))
                 }
-                ReadQuery::Outcome(id) => partition.outcome(*id, *began).map(inspection),
+                ReadQuery::Outcome(id) => state.outcome(*id, *began).map(inspection),
                 ReadQuery::Scan(..) => unreachable!("scans have a queue of their own"),
             };
             match (lookup, query) {
@@ -190,13 +188,11 @@ impl ReadQueue {
                     rare!("a get met pending adds or an expired row, and locked");
                     locking.push((
                         *caller,
-                        BatchPlan::read(partition.layout(), key.clone()),
+                        BatchPlan::read(state.layout(), key.clone()),
                         *deadline,
                     ));
                 }
-                (LocalRead::Wait | LocalRead::Lock, _)
-                    if !blocked.admit(query, partition.layout()) =>
-                {
+                (LocalRead::Wait | LocalRead::Lock, _) if !blocked.admit(query, state.layout()) => {
                     cx.refuse(*caller, BUSY);
                 }
                 (LocalRead::Wait | LocalRead::Lock, _) => {
@@ -211,17 +207,17 @@ impl ReadQueue {
     }
 
     /// Refuses the reads whose deadlines have passed while they waited for a doubt, and says so.
-    pub fn refuse_doubtful(&mut self, partition: &Partition, time: ReadTime, cx: &mut Context) {
+    pub fn refuse_doubtful(&mut self, state: &RaftGroupState, time: ReadTime, cx: &mut Context) {
         let now = cx.now.instant;
         let is_doubtful = |(_, read): &mut (_, PendingRead)| {
             read.deadline <= now
-                && matches!(&read.query, ReadQuery::Row(key) if partition.is_in_doubt(key, time))
+                && matches!(&read.query, ReadQuery::Row(key) if state.is_in_doubt(key, time))
         };
         let gets = self.waiting.extract_if(.., is_doubtful).map(|(_, read)| read);
         let is_doubtful =
-            |it: &mut PendingScan| it.read.deadline <= now && it.waits_for_doubt(partition);
+            |it: &mut PendingScan| it.read.deadline <= now && it.waits_for_doubt(state);
         for read in gets.chain(self.scans.extract_if(.., is_doubtful).map(|it| it.read)) {
-            let partition = partition.id().first_partition();
+            let partition = state.id().first_partition();
             cx.refuse(read.caller, NotAttempted::ClocksInDoubt { partition });
         }
     }

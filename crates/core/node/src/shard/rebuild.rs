@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use kore_control::RebuildOrder;
 use kore_model::{LogIndex, RaftGroupId, UnsettledPart};
 
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use crate::context::Context;
 
 /// What a replica keeps of a rebuild.
@@ -20,7 +20,7 @@ pub(super) enum RebuildRecord {
     Unsettled(Vec<UnsettledPart>),
 }
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     pub fn begin_rebuild(&mut self, order: RebuildOrder, cx: &Context) {
         if self.raft.begin_rebuild(order, cx) {
             self.rebuild = RebuildRecord::Pending;
@@ -32,12 +32,12 @@ impl PartitionReplica {
         // The entries that wait in the backlog for a snapshot are of no use without it.
         if !self.is_state_behind_log() && !self.raft.is_state_ahead_of_log() {
             self.raft.advance_rebuild(cx);
-        } else if self.raft.checkpoint_index() < self.applier.partition.index() {
+        } else if self.raft.checkpoint_index() < self.applier.state.index() {
             self.checkpoints.make_urgent();
         } else if self.raft.is_at_rest() && !self.checkpoints.is_busy() && !self.must_reload() {
             self.transfer = None;
             self.applier.drop_backlog_through(LogIndex::MAX);
-            self.raft.note_loaded_state(&self.applier.partition);
+            self.raft.note_loaded_state(&self.applier.state);
             self.raft.restart_log_at_state(cx);
         }
     }
@@ -45,7 +45,7 @@ impl PartitionReplica {
     /// Must be called when the replica begins to lead, before it proposes anything.
     pub fn record_unsettled(&mut self) {
         if let RebuildRecord::Pending = self.rebuild {
-            self.rebuild = RebuildRecord::Unsettled(self.applier.partition.unsettled(|_| true));
+            self.rebuild = RebuildRecord::Unsettled(self.applier.state.unsettled(|_| true));
         }
     }
 
@@ -54,7 +54,7 @@ impl PartitionReplica {
     pub fn unsettled(&self, rebuilt: &BTreeSet<RaftGroupId>) -> Vec<UnsettledPart> {
         match &self.rebuild {
             _ if !rebuilt.contains(&self.id()) => {
-                self.applier.partition.unsettled(|partition| rebuilt.contains(&partition))
+                self.applier.state.unsettled(|group| rebuilt.contains(&group))
             }
             RebuildRecord::Unsettled(parts) => parts.clone(),
             RebuildRecord::NotRebuilt | RebuildRecord::Pending => Vec::new(),

@@ -7,7 +7,7 @@
 
 use kore_commit::BatchPlan;
 use kore_model::{Instant, RaftGroupId, Resource};
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 
 use crate::context::Context;
 
@@ -36,7 +36,7 @@ struct Account {
 
 impl ReceiptAllowance {
     /// Whether there is room for the outcome of a batch that is not refused for adding data.
-    pub fn admit(&mut self, plan: &BatchPlan, partition: &Partition, cx: &Context) -> bool {
+    pub fn admit(&mut self, plan: &BatchPlan, state: &RaftGroupState, cx: &Context) -> bool {
         if cx.state.limits.near_limit.is_empty() {
             self.0 = None;
             return true;
@@ -44,10 +44,10 @@ impl ReceiptAllowance {
         let is_short = |at: &RaftGroupId| {
             cx.limiting_node((*at).into()).is_some_and(|(_, resource)| resource == Resource::Memory)
         };
-        self.0.take_if(|it| it.away_until <= cx.now.instant && !is_short(&partition.id()));
-        let Some(stored_at) = plan.id_partition().filter(is_short) else { return true };
+        self.0.take_if(|it| it.away_until <= cx.now.instant && !is_short(&state.id()));
+        let Some(stored_at) = plan.id_group().filter(is_short) else { return true };
         let (now, state_bytes, outcome_bytes) =
-            (cx.now.instant, partition.bytes(), partition.request_id_bytes());
+            (cx.now.instant, state.bytes(), state.request_id_bytes());
         let opened = Account {
             state_bytes,
             outcome_bytes,
@@ -56,7 +56,7 @@ impl ReceiptAllowance {
             state_bytes_before_away: 0,
         };
         let account = self.0.get_or_insert(opened);
-        if stored_at == partition.id() {
+        if stored_at == state.id() {
             return state_bytes < account.state_bytes + allowance(cx)
                 || outcome_bytes < account.outcome_bytes + allowance(cx);
         }

@@ -5,15 +5,15 @@
 
 use kore_model::RaftGroupId;
 
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use crate::WorkerId;
 
 /// A shard's replicas by partition, with the list of those that have work to do.
 #[derive(Default)]
 pub(super) struct ReplicaTable {
     /// The slot of each partition, indexed by its ID.
-    slots: Vec<PartitionSlot>,
-    replicas: Vec<Box<PartitionReplica>>,
+    slots: Vec<RaftGroupSlot>,
+    replicas: Vec<Box<RaftGroupReplica>>,
     /// The partitions that have been marked as ready in this iteration.
     ready: Vec<RaftGroupId>,
     /// Those that must be processed again when the round ends. Some are listed more than once.
@@ -22,7 +22,7 @@ pub(super) struct ReplicaTable {
 
 /// Where a partition is, as far as one shard knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum PartitionSlot {
+pub(super) enum RaftGroupSlot {
     /// The partition belongs to this shard, and its replica has this index in `replicas`.
     Present(u32),
     /// The partition belongs to this shard, but the node has no replica of it.
@@ -34,33 +34,33 @@ pub(super) enum PartitionSlot {
 impl ReplicaTable {
     pub fn new(partitions: u32, worker: WorkerId, shards: usize) -> Self {
         let slot = |id| match WorkerId::of(RaftGroupId(id).into(), shards) {
-            owner if owner == worker => PartitionSlot::Vacant,
-            owner => PartitionSlot::Elsewhere(owner),
+            owner if owner == worker => RaftGroupSlot::Vacant,
+            owner => RaftGroupSlot::Elsewhere(owner),
         };
         Self { slots: (0..partitions).map(slot).collect(), ..Self::default() }
     }
 
-    pub fn slot(&self, id: RaftGroupId) -> PartitionSlot {
-        self.slots.get(id.0 as usize).copied().unwrap_or(PartitionSlot::Vacant)
+    pub fn slot(&self, id: RaftGroupId) -> RaftGroupSlot {
+        self.slots.get(id.0 as usize).copied().unwrap_or(RaftGroupSlot::Vacant)
     }
 
-    pub fn get(&self, id: RaftGroupId) -> Option<&PartitionReplica> {
-        let PartitionSlot::Present(at) = self.slot(id) else { return None };
+    pub fn get(&self, id: RaftGroupId) -> Option<&RaftGroupReplica> {
+        let RaftGroupSlot::Present(at) = self.slot(id) else { return None };
         Some(&self.replicas[at as usize])
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = &PartitionReplica> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &RaftGroupReplica> {
         self.replicas.iter().map(|replica| &**replica)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut PartitionReplica> {
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut RaftGroupReplica> {
         self.replicas.iter_mut().map(|replica| &mut **replica)
     }
 
-    pub fn insert(&mut self, replica: Box<PartitionReplica>) {
+    pub fn insert(&mut self, replica: Box<RaftGroupReplica>) {
         let id = replica.id();
         assert!(self.get(id).is_none(), "partition {id} has two replicas on one shard");
-        self.slots[id.0 as usize] = PartitionSlot::Present(self.replicas.len() as u32);
+        self.slots[id.0 as usize] = RaftGroupSlot::Present(self.replicas.len() as u32);
         self.replicas.push(replica);
         self.mark_ready(id);
     }
@@ -69,24 +69,24 @@ impl ReplicaTable {
     pub fn remove(
         &mut self,
         id: RaftGroupId,
-        new_slot: PartitionSlot,
-    ) -> Option<Box<PartitionReplica>> {
-        let PartitionSlot::Present(at) =
+        new_slot: RaftGroupSlot,
+    ) -> Option<Box<RaftGroupReplica>> {
+        let RaftGroupSlot::Present(at) =
             std::mem::replace(&mut self.slots[id.0 as usize], new_slot)
         else {
             return None;
         };
         let mut replica = self.replicas.swap_remove(at as usize);
         if let Some(moved) = self.replicas.get(at as usize) {
-            self.slots[moved.id().0 as usize] = PartitionSlot::Present(at);
+            self.slots[moved.id().0 as usize] = RaftGroupSlot::Present(at);
         }
         replica.is_ready = false;
         Some(replica)
     }
 
     /// Returns the partition's replica, and marks it to be processed at the end of the iteration.
-    pub fn mark_ready(&mut self, id: RaftGroupId) -> Option<&mut PartitionReplica> {
-        let PartitionSlot::Present(at) = self.slot(id) else { return None };
+    pub fn mark_ready(&mut self, id: RaftGroupId) -> Option<&mut RaftGroupReplica> {
+        let RaftGroupSlot::Present(at) = self.slot(id) else { return None };
         let replica = &mut self.replicas[at as usize];
         if !std::mem::replace(&mut replica.is_ready, true) {
             self.ready.push(id);
@@ -96,8 +96,8 @@ impl ReplicaTable {
 
     /// Visits the partition's replica, if there is one, and marks it as ready if `visit` returns true.
     #[inline]
-    pub fn visit(&mut self, id: RaftGroupId, visit: impl FnOnce(&mut PartitionReplica) -> bool) {
-        if let PartitionSlot::Present(at) = self.slot(id)
+    pub fn visit(&mut self, id: RaftGroupId, visit: impl FnOnce(&mut RaftGroupReplica) -> bool) {
+        if let RaftGroupSlot::Present(at) = self.slot(id)
             && visit(&mut self.replicas[at as usize])
         {
             self.mark_ready(id);
@@ -105,7 +105,7 @@ impl ReplicaTable {
     }
 
     /// Visits every replica, and marks as ready each one for which `visit` returns true.
-    pub fn visit_all(&mut self, mut visit: impl FnMut(&mut PartitionReplica) -> bool) {
+    pub fn visit_all(&mut self, mut visit: impl FnMut(&mut RaftGroupReplica) -> bool) {
         for replica in &mut self.replicas {
             if visit(replica) && !std::mem::replace(&mut replica.is_ready, true) {
                 self.ready.push(replica.id());
@@ -117,13 +117,13 @@ impl ReplicaTable {
     pub fn process_ready(
         &mut self,
         is_mid_round: bool,
-        mut process_ready: impl FnMut(&mut PartitionReplica),
+        mut process_ready: impl FnMut(&mut RaftGroupReplica),
     ) {
         while !is_mid_round && let Some(id) = self.deferred.pop() {
             self.mark_ready(id);
         }
         for id in self.ready.drain(..) {
-            let PartitionSlot::Present(at) = self.slots[id.0 as usize] else { continue };
+            let RaftGroupSlot::Present(at) = self.slots[id.0 as usize] else { continue };
             let replica = &mut self.replicas[at as usize];
             replica.is_ready = false;
             process_ready(replica);

@@ -57,22 +57,22 @@ impl LeaderRoutes {
     }
 
     /// Records that the partition has elected this leader.
-    pub fn learn(&mut self, partition: RaftGroupId, leader: NodeId, cx: &Context) {
-        self.routes.insert(partition, Route::new(leader, cx.now.instant));
+    pub fn learn(&mut self, group: RaftGroupId, leader: NodeId, cx: &Context) {
+        self.routes.insert(group, Route::new(leader, cx.now.instant));
         // Without a replica we would never hear that it has lost its leader again.
-        if cx.holds(partition.into()) {
-            self.led.insert(partition);
+        if cx.holds(group.into()) {
+            self.led.insert(group);
         }
     }
 
-    pub fn note_leaderless(&mut self, partition: RaftGroupId) {
-        self.led.remove(&partition);
+    pub fn note_leaderless(&mut self, group: RaftGroupId) {
+        self.led.remove(&group);
     }
 
     /// Whether the partition is known to have a leader, however far behind that may be.
-    pub fn is_led(&self, partition: RaftGroupId, now: Instant) -> bool {
-        let heard = self.routes.get(&partition).and_then(|route| route.heard);
-        self.led.contains(&partition) || heard.is_some_and(|heard| now - heard < LEADER_SILENCE_MAX)
+    pub fn is_led(&self, group: RaftGroupId, now: Instant) -> bool {
+        let heard = self.routes.get(&group).and_then(|route| route.heard);
+        self.led.contains(&group) || heard.is_some_and(|heard| now - heard < LEADER_SILENCE_MAX)
     }
 
     pub fn note_down(&mut self, peer: NodeId, now: Instant) {

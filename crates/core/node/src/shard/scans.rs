@@ -19,7 +19,7 @@ use kore_model::{
     Collection, Instant, Invalid, NotAttempted, Resource, Response, Scan, ScanPage, ScanView,
     SnapshotId, TableId,
 };
-use kore_partition::{ApplyPosition, PageRead, Partition, ReadTime, TimeBasis};
+use kore_partition::{ApplyPosition, PageRead, RaftGroupState, ReadTime, TimeBasis};
 use rand::Rng;
 
 use super::leader_state::BUSY;
@@ -32,7 +32,7 @@ use crate::snapshot_cut::{PAUSE_MAX, rest_after};
 /// What even an empty page counts for.
 const PAGE_STEPS: usize = 16;
 /// What freeing part of an index counts for. Freeing a key is much cheaper than indexing it.
-const RELEASE_STEPS: usize = Partition::SCAN_STEPS_MAX / 8;
+const RELEASE_STEPS: usize = RaftGroupState::SCAN_STEPS_MAX / 8;
 /// A table's ordered index is freed once it has not been scanned for this long.
 const INDEX_LIFETIME: Duration = Duration::from_secs(10);
 /// What one table's indexes may take on a node that has no memory to spare. Each group has its share.
@@ -92,8 +92,8 @@ struct Drain {
 }
 
 impl PendingScan {
-    pub fn new(read: PendingRead, partition: &Partition, time: ReadTime) -> Self {
-        let (began, basis) = (partition.position(), partition.time_basis());
+    pub fn new(read: PendingRead, state: &RaftGroupState, time: ReadTime) -> Self {
+        let (began, basis) = (state.position(), state.time_basis());
         Self {
             read,
             began,
@@ -107,14 +107,14 @@ impl PendingScan {
     }
 
     /// Whether it has met a row that is overdue, while some rows' ends are in doubt.
-    pub fn waits_for_doubt(&self, partition: &Partition) -> bool {
-        self.blocked.is_some() && partition.has_doubts()
+    pub fn waits_for_doubt(&self, state: &RaftGroupState) -> bool {
+        self.blocked.is_some() && state.has_doubts()
     }
 
     /// Takes the present time if the log has a new basis, because the rows may have moved.
-    pub fn follow_retime(&mut self, partition: &Partition, time: ReadTime) {
-        if self.basis != partition.time_basis() || !self.time.is_settled() || !time.is_settled() {
-            (self.time, self.basis) = (time, partition.time_basis());
+    pub fn follow_retime(&mut self, state: &RaftGroupState, time: ReadTime) {
+        if self.basis != state.time_basis() || !self.time.is_settled() || !time.is_settled() {
+            (self.time, self.basis) = (time, state.time_basis());
         }
     }
 }
@@ -124,7 +124,7 @@ impl Scanner {
     pub fn serve(
         &mut self,
         scans: &mut Vec<PendingScan>,
-        partition: &mut Partition,
+        state: &mut RaftGroupState,
         cx: &mut Context,
     ) {
         let now = cx.now.instant;
@@ -144,13 +144,12 @@ impl Scanner {
                 return false;
             }
             let memory = &cx.state.limits.memory;
-            if needs_index && !memory.may_spend(memory.spare()) && may_evict(*table, partition, cx)
-            {
+            if needs_index && !memory.may_spend(memory.spare()) && may_evict(*table, state, cx) {
                 return true;
             }
-            let index_bytes = partition.scan_index_bytes(*table);
-            let read = partition.scan(*table, scan, pending.began, pending.time);
-            cx.state.limits.memory.spend(partition.scan_index_bytes(*table) - index_bytes);
+            let index_bytes = state.scan_index_bytes(*table);
+            let read = state.scan(*table, scan, pending.began, pending.time);
+            cx.state.limits.memory.spend(state.scan_index_bytes(*table) - index_bytes);
             if let PageRead::Found(_, steps)
             | PageRead::Overdue(steps)
             | PageRead::Unquiet(steps @ 1..) = read
@@ -160,7 +159,7 @@ impl Scanner {
             }
             match read {
                 PageRead::Found(page, _) => {
-                    let response = self.finish_page(page, *table, scan, partition, cx);
+                    let response = self.finish_page(page, *table, scan, state, cx);
                     cx.reply(*caller, response)
                 }
                 // Leave room for the scans of other rows.
@@ -182,7 +181,7 @@ impl Scanner {
                         let new = Drain { scans: Vec::new(), began: now, until };
                         self.drain.get_or_insert(new).scans.push((*table, (**scan).clone()));
                         // An intent that is stuck must not cause one drain after another.
-                        (pending.began, pending.is_draining) = (partition.position(), true);
+                        (pending.began, pending.is_draining) = (state.position(), true);
                     }
                     return true;
                 }
@@ -216,7 +215,7 @@ impl Scanner {
         mut page: ScanPage,
         table: TableId,
         scan: &Scan,
-        partition: &mut Partition,
+        state: &mut RaftGroupState,
         cx: &mut Context,
     ) -> Response {
         let now = cx.now.instant;
@@ -229,35 +228,35 @@ impl Scanner {
             _ if page.is_done => {}
             ScanView::NewSnapshot | ScanView::NewPartitionSnapshot => {
                 let key = (*page.snapshot.insert(SnapshotId(cx.state.rng.random())), table);
-                partition.take_local_snapshot(key);
+                state.take_local_snapshot(key);
                 self.leases.begin(key, scan.snapshot_lease(), true, now);
             }
         }
         page.scan_digest = scan.digest();
         page.are_expiries_in_doubt =
-            is_time_in_doubt(partition, cx) && page.rows.iter().any(|it| it.row.expires.is_some());
+            is_time_in_doubt(state, cx) && page.rows.iter().any(|it| it.row.expires.is_some());
         Response::Scanned(page.into())
     }
 
     /// Frees part of each index and snapshot that is no longer in use, and builds part of each
     /// ordered table's. Followers do that too, so that a new leader has it.
-    pub fn tick(&mut self, partition: &mut Partition, cx: &mut Context) {
-        self.leases.tick(partition, cx);
+    pub fn tick(&mut self, state: &mut RaftGroupState, cx: &mut Context) {
+        self.leases.tick(state, cx);
         let now = cx.now.instant;
         let ordered = &cx.state.map.catalog.ordered_tables;
         // The indexes can take more than the rows, for which alone a node makes room.
         let has_memory = !cx.is_short_of(cx.id(), Resource::Memory);
         for &table in ordered {
             if has_memory && cx.state.scan_budget.has_room(now) {
-                cx.state.scan_budget.spend(partition.keep_order(table));
+                cx.state.scan_budget.spend(state.keep_order(table));
             }
         }
-        if cx.state.scan_budget.has_room(now) && partition.release_dropped_indexes() {
+        if cx.state.scan_budget.has_room(now) && state.release_dropped_indexes() {
             cx.state.scan_budget.spend(RELEASE_STEPS);
         }
         self.indexes.retain(|table, _| !ordered.contains(table));
         self.indexes.retain(|&table, last| {
-            if !cx.has_spare_memory() && may_evict(table, partition, cx) {
+            if !cx.has_spare_memory() && may_evict(table, state, cx) {
                 *last = IndexUse::Evicted(now);
             }
             let (is_in_use, is_refused) = match *last {
@@ -267,29 +266,29 @@ impl Scanner {
             if is_in_use || !cx.state.scan_budget.has_room(now) {
                 return true;
             }
-            if partition.scan_index_bytes(table) > 0 {
+            if state.scan_index_bytes(table) > 0 {
                 cx.state.scan_budget.spend(RELEASE_STEPS);
             }
-            !partition.release_scan_index(table) || is_refused
+            !state.release_scan_index(table) || is_refused
         });
     }
 }
 
 /// Whether the table's index gives way to writers. Kore's own tables keep theirs, because
 /// transactions that time out are found by scans.
-fn may_evict(table: TableId, partition: &Partition, cx: &Context) -> bool {
+fn may_evict(table: TableId, state: &RaftGroupState, cx: &Context) -> bool {
     let small = SMALL_INDEXES_BYTES / cx.state.map.layout().group_count() as usize;
-    partition.scan_index_bytes(table) > small
+    state.scan_index_bytes(table) > small
         && !table.is_internal()
         && !cx.state.map.catalog.ordered_tables.contains(&table)
 }
 
 /// Whether the times in the partition's rows may be far from the true ones. Our node may know better
 /// already, but the rows move only with the log's basis.
-fn is_time_in_doubt(partition: &Partition, cx: &Context) -> bool {
+fn is_time_in_doubt(state: &RaftGroupState, cx: &Context) -> bool {
     cx.state.clock.is_none_or(|clocks| {
         let is_stale =
             |basis: TimeBasis| basis.doubt.is_some() || basis.epoch != clocks.leaps().epoch();
-        !clocks.is_following() || partition.time_basis().is_some_and(is_stale)
+        !clocks.is_following() || state.time_basis().is_some_and(is_stale)
     })
 }

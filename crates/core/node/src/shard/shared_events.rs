@@ -10,7 +10,7 @@
 //!   starting over.
 
 use kore_model::Term;
-use kore_partition::{EpochStart, Partition, rare};
+use kore_partition::{EpochStart, RaftGroupState, rare};
 
 use super::applier::Applier;
 use crate::Effect;
@@ -19,7 +19,7 @@ use crate::record::{EpochGap, LogId, TermHistory};
 impl Applier {
     /// Replaces a state that has diverged at `gap` with an empty one. Returns whether the stored
     /// events are to stay.
-    pub fn start_over(&mut self, gap: EpochGap, mut empty: Partition) -> bool {
+    pub fn start_over(&mut self, gap: EpochGap, mut empty: RaftGroupState) -> bool {
         let is_shared = self.former_gap() == Some(gap) || self.has_applied(gap.after);
         if is_shared {
             empty.set_former_history(postcard::to_stdvec(&gap).expect("memory has no limit"));
@@ -30,11 +30,11 @@ impl Applier {
 
     /// The gap at which the state diverged, if it is still empty and has left its events in place.
     pub fn former_gap(&self) -> Option<EpochGap> {
-        postcard::from_bytes(self.partition.former_history()).ok()
+        postcard::from_bytes(self.state.former_history()).ok()
     }
 
     /// Drops the stored events that may not be in the history of a snapshot that is to be installed.
-    pub fn prepare_for(&mut self, snapshot: &Partition, effects: &mut Vec<Effect>) {
+    pub fn prepare_for(&mut self, snapshot: &RaftGroupState, effects: &mut Vec<Effect>) {
         let Some(gap) = self.former_gap() else { return self.enter_term(snapshot.term(), effects) };
         let start = snapshot.epoch_starts().iter().find(|it| last_entry(it) == gap.after);
         let mut ends = start.map(|it| it.next_offsets.clone()).unwrap_or_default();
@@ -58,7 +58,7 @@ impl Applier {
             return self.adopt_epoch(term, None, effects);
         }
         let first: Option<Term> = history.gaps().last().map(EpochGap::next_term);
-        let Some(term) = first.filter(|&term| self.partition.term() < term) else { return };
+        let Some(term) = first.filter(|&term| self.state.term() < term) else { return };
         let is_shared = |entry| former == Some(entry) || self.has_applied(entry);
         if let Some(start) = starts.iter().rfind(|it| is_shared(last_entry(it))) {
             self.adopt_epoch(term, Some(&start.next_offsets), effects);
@@ -66,7 +66,7 @@ impl Applier {
     }
 
     fn has_applied(&self, entry: LogId) -> bool {
-        let recorded = postcard::from_bytes(self.partition.term_history());
+        let recorded = postcard::from_bytes(self.state.term_history());
         let mut history: TermHistory = recorded.unwrap_or_default();
         history.note(self.last_applied());
         history.has_exactly(entry)

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_model::{Instant, TableId, limits};
-use kore_partition::{Partition, SnapshotKey};
+use kore_partition::{RaftGroupState, SnapshotKey};
 
 use crate::context::{Context, Interval};
 
@@ -77,15 +77,15 @@ impl SnapshotLeases {
     }
 
     /// Drops the snapshots that are over a bound, and frees some of their rows.
-    pub fn tick(&mut self, partition: &mut Partition, cx: &mut Context) {
+    pub fn tick(&mut self, state: &mut RaftGroupState, cx: &mut Context) {
         if self.tables.is_empty() && self.leases.is_empty() {
             return;
         }
         let now = cx.now.instant;
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
-            self.drop_expired(now, partition);
+            self.drop_expired(now, state);
         }
-        let memory = partition.snapshot_memory(self.tables.iter().copied());
+        let memory = state.snapshot_memory(self.tables.iter().copied());
         let floor = FLOOR_BYTES / cx.state.map.layout().group_count() as usize;
         let limit = match cx.has_spare_memory() {
             true => floor + memory.allowance,
@@ -97,14 +97,14 @@ impl SnapshotLeases {
             let kept = if is_over { self.leases.len() / 2 } else { SNAPSHOTS_KEPT };
             for key in self.most_wanted_first(now).into_iter().skip(kept) {
                 self.leases.remove(&key);
-                partition.drop_snapshot(key);
+                state.drop_snapshot(key);
             }
         }
         self.tables.retain(|&table| {
             if !cx.state.scan_budget.has_room(now) {
                 return true;
             }
-            let steps = partition.collect_old_rows(table, COLLECT_STEPS);
+            let steps = state.collect_old_rows(table, COLLECT_STEPS);
             // Freeing a row is much cheaper than reading it.
             steps.inspect(|steps| cx.state.scan_budget.spend(steps / 4)).is_some()
         });
@@ -124,11 +124,11 @@ impl SnapshotLeases {
         ranked.into_iter().map(|(_, key)| key).collect()
     }
 
-    fn drop_expired(&mut self, now: Instant, partition: &mut Partition) {
+    fn drop_expired(&mut self, now: Instant, state: &mut RaftGroupState) {
         self.leases.retain(|&key, lease| {
-            let stays = lease.expires() > now && partition.has_snapshot(key);
+            let stays = lease.expires() > now && state.has_snapshot(key);
             if !stays {
-                partition.drop_snapshot(key);
+                state.drop_snapshot(key);
             }
             stays
         });

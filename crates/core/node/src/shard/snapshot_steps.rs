@@ -11,10 +11,10 @@
 use std::time::Duration;
 
 use kore_model::{Instant, NotAttempted, Response, SnapshotAnswer, SnapshotId, SnapshotReport};
-use kore_partition::{EntryBuilder, PartitionCommand, SnapshotCommand};
+use kore_partition::{EntryBuilder, RaftGroupCommand, SnapshotCommand};
 
 use super::leader_state::BUSY;
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use crate::Caller;
 use crate::context::Context;
 use crate::snapshot_cut::rest_after;
@@ -56,7 +56,7 @@ impl SnapshotSteps {
     }
 }
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     pub fn run_snapshot_step(
         &mut self,
         job: SnapshotJob,
@@ -95,10 +95,10 @@ impl PartitionReplica {
 
     /// Acts on a command that has just been applied, and answers the steps that waited for it.
     pub fn on_snapshot_command(&mut self, command: &SnapshotCommand, cx: &mut Context) {
-        let (now, partition) = (cx.now.instant, &mut self.applier.partition);
+        let (now, state) = (cx.now.instant, &mut self.applier.state);
         let response = match command {
             SnapshotCommand::Take(id, tables) => {
-                let report = partition.take_snapshots(*id, tables.iter().map(|&(it, _)| it));
+                let report = state.take_snapshots(*id, tables.iter().map(|&(it, _)| it));
                 for &(table, lease) in tables {
                     self.scanner.leases.begin((*id, table), lease, false, now);
                 }
@@ -106,7 +106,7 @@ impl PartitionReplica {
                 SnapshotAnswer::Taken(SnapshotReport { rest, ..report })
             }
             SnapshotCommand::Settle(id, committed) => {
-                partition.settle_snapshots(*id, committed);
+                state.settle_snapshots(*id, committed);
                 SnapshotAnswer::Done
             }
             SnapshotCommand::UnversionedTake(..) => return,
@@ -176,7 +176,7 @@ impl PartitionReplica {
     }
 
     fn propose_snapshot_command(&mut self, command: &SnapshotCommand, cx: &mut Context) {
-        let entry = EntryBuilder::new(&PartitionCommand::Snapshot(command.clone().into()));
+        let entry = EntryBuilder::new(&RaftGroupCommand::Snapshot(command.clone().into()));
         self.raft.propose(entry.finish(self.time_for_cut(cx)), cx);
     }
 }

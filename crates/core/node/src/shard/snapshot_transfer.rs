@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kore_model::{Instant, LogIndex, NodeId, RaftGroupId};
-use kore_partition::{CheckpointLoader, Partition, rare};
+use kore_partition::{CheckpointLoader, RaftGroupState, rare};
 use rand::Rng;
 
 use crate::CheckpointCursor;
@@ -239,7 +239,7 @@ impl SnapshotTransfer {
         index: LogIndex,
         throttle: &mut TransferThrottle,
         cx: &mut Context,
-    ) -> Option<Partition> {
+    ) -> Option<RaftGroupState> {
         let now = cx.now.instant;
         if matches!(message, TransferMessage::Chunk { .. }) && self.silent.contains(&sender) {
             self.silent.clear();

@@ -8,22 +8,22 @@
 //!   dropped if the new log turns out to have a gap where that state ends.
 
 use kore_model::LogIndex;
-use kore_partition::{Partition, rare};
+use kore_partition::{RaftGroupState, rare};
 
-use super::RecoveredPartition;
+use super::RecoveredRaftGroup;
 use crate::context::WorkerState;
 use crate::record::LogEntry;
 use crate::replica::LogStorage;
 use crate::{Corrupt, Effect};
 
-impl RecoveredPartition {
+impl RecoveredRaftGroup {
     /// Takes the record of a discard.
     pub(super) fn replay_discard(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
         (self.log, self.backup_log) = (LogStorage::default(), Default::default());
         self.applier.drop_backlog_through(LogIndex::MAX);
-        self.applier.partition.set_former_history(Vec::new());
+        self.applier.state.set_former_history(Vec::new());
         let has_checkpoint = self.checkpoint.is_some_and(|(index, _)| index > LogIndex(0));
-        if !has_checkpoint && self.applier.partition.index() > LogIndex(0) {
+        if !has_checkpoint && self.applier.state.index() > LogIndex(0) {
             self.drop_state(state, effects);
         }
         self.skipped = has_checkpoint.then(Vec::new);
@@ -40,14 +40,14 @@ impl RecoveredPartition {
         if let Some(skipped) = self.skipped.take_if(is_stale) {
             self.drop_state(state, effects);
             self.checkpoint = None;
-            effects.extend(Effect::discard(self.applier.partition.id(), state.map.layout()));
+            effects.extend(Effect::discard(self.applier.state.id(), state.map.layout()));
             entries.splice(..0, skipped);
         }
         for entry in entries {
-            let before = self.applier.partition.index();
+            let before = self.applier.state.index();
             self.applier.apply(&entry, effects, |_, _| {})?;
             self.backup_log.replay(&entry, state);
-            self.skipped.take_if(|_| self.applier.partition.index() > before);
+            self.skipped.take_if(|_| self.applier.state.index() > before);
             // They are of use only from the first on. Otherwise a snapshot must make up for them.
             let is_next = |it: &&mut Vec<_>| entry.index().0 == it.len() as u64 + 1;
             if let Some(skipped) = self.skipped.as_mut().filter(is_next) {
@@ -59,8 +59,8 @@ impl RecoveredPartition {
 
     fn drop_state(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
         rare!("replay dropped the state of a discarded replica");
-        let empty = Partition::new(
-            self.applier.partition.id(),
+        let empty = RaftGroupState::new(
+            self.applier.state.id(),
             state.map.layout(),
             state.map.settings.id_window,
         );

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
@@ -16,23 +16,23 @@ const REPORT_PERIOD: Duration = Duration::from_millis(200);
 pub(super) struct TearReports(Interval);
 
 impl TearReports {
-    pub fn tick(&mut self, partition: &Partition, cx: &mut Context) {
-        if partition.latest_tear().is_some()
+    pub fn tick(&mut self, state: &RaftGroupState, cx: &mut Context) {
+        if state.latest_tear().is_some()
             && self.0.is_due(cx.now.instant, REPORT_PERIOD)
-            && let Some(tear) = unrecorded(partition, &cx.state.map)
+            && let Some(tear) = unrecorded(state, &cx.state.map)
         {
             for node in cx.replicas(GroupId::Control).to_vec() {
-                cx.send(node, GroupId::Control, PeerMessage::Tear(partition.id(), tear));
+                cx.send(node, GroupId::Control, PeerMessage::Tear(state.id(), tear));
             }
         }
     }
 }
 
 /// Whether the partition has a torn batch that no operator has cleared.
-pub(super) fn is_torn(partition: &Partition, map: &ClusterMap) -> bool {
-    map.tears.is_torn(partition.id()) || unrecorded(partition, map).is_some()
+pub(super) fn is_torn(state: &RaftGroupState, map: &ClusterMap) -> bool {
+    map.tears.is_torn(state.id()) || unrecorded(state, map).is_some()
 }
 
-fn unrecorded(partition: &Partition, map: &ClusterMap) -> Option<u64> {
-    partition.latest_tear().filter(|&tear| !map.tears.knows(partition.id(), tear))
+fn unrecorded(state: &RaftGroupState, map: &ClusterMap) -> Option<u64> {
+    state.latest_tear().filter(|&tear| !map.tears.knows(state.id(), tear))
 }

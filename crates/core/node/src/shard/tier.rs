@@ -1,7 +1,7 @@
 //! Tells the driver which of a replica's events are in the tier, and their logged sizes. See [`kore_model::TierUpdate`].
 
 use kore_model::{EventLogId, EventsChange, PartitionId, Term, TierUpdate};
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 
 use crate::Effect;
 
@@ -10,7 +10,7 @@ use crate::Effect;
 pub(super) struct SavedLists(Vec<(PartitionId, TierUpdate)>);
 
 impl SavedLists {
-    pub fn of(state: &Partition) -> Self {
+    pub fn of(state: &RaftGroupState) -> Self {
         let saved = |(EventLogId { stream, partition }, offsets)| {
             (partition, TierUpdate::Saved(stream, offsets))
         };
@@ -23,7 +23,7 @@ impl SavedLists {
 }
 
 /// Announces all the objects and sizes of a state that has been loaded.
-pub(super) fn announce_objects(state: &Partition, effects: &mut Vec<Effect>) {
+pub(super) fn announce_objects(state: &RaftGroupState, effects: &mut Vec<Effect>) {
     effects.extend(state.tiered_offsets().map(|(log @ EventLogId { stream, partition }, _)| {
         effect(partition, TierUpdate::Replaced(stream, state.tier_objects(log).collect()))
     }));
@@ -37,7 +37,7 @@ pub(super) fn announce_objects(state: &Partition, effects: &mut Vec<Effect>) {
     }
 }
 
-pub(super) fn announce_leading(state: &Partition, term: Term, effects: &mut Vec<Effect>) {
+pub(super) fn announce_leading(state: &RaftGroupState, term: Term, effects: &mut Vec<Effect>) {
     effects
         .extend(state.partitions().map(|partition| effect(partition, TierUpdate::Leading(term))));
 }

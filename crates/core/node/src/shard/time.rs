@@ -13,8 +13,8 @@ use hashbrown::HashMap;
 use kore_commit::{Message, TxnAction};
 use kore_model::{Instant, RaftGroupId};
 use kore_partition::{
-    ApplyPosition, Attempt, Partition, PartitionCommand, ReadTime, TimeBounds, Unordered, Vote,
-    rare,
+    ApplyPosition, Attempt, RaftGroupCommand, RaftGroupState, ReadTime, TimeBounds, Unordered,
+    Vote, rare,
 };
 use kore_time::{LEAP_MIN, LoggedTime, NodeTime, Timekeeper};
 use smallvec::SmallVec;
@@ -52,8 +52,8 @@ pub(super) struct LeaderTime {
 }
 
 impl LeaderTime {
-    pub fn new(partition: &Partition) -> Self {
-        let keeper = Timekeeper::new(partition.time_basis().unwrap_or_default());
+    pub fn new(state: &RaftGroupState) -> Self {
+        let keeper = Timekeeper::new(state.time_basis().unwrap_or_default());
         Self {
             keeper,
             unchecked: Unordered::default(),
@@ -66,7 +66,7 @@ impl LeaderTime {
             leap: None,
             is_leaping: false,
             held_votes: Default::default(),
-            settled_at: partition.position(),
+            settled_at: state.position(),
         }
     }
 
@@ -99,44 +99,44 @@ impl LeaderTime {
     /// Returns the command to log in place of this one, and the round that it must wait for, or 0.
     pub fn schedule(
         &mut self,
-        mut command: PartitionCommand,
-        partition: &Partition,
+        mut command: RaftGroupCommand,
+        state: &RaftGroupState,
         rounds: &mut Rounds,
         now: Instant,
-    ) -> (PartitionCommand, u64) {
+    ) -> (RaftGroupCommand, u64) {
         let round = match command {
-            PartitionCommand::Prepare { attempt, priority, sub_batch } => {
+            RaftGroupCommand::Prepare { attempt, priority, sub_batch } => {
                 // This also keeps the attempt's Resolve behind its Prepare.
                 let round = rounds.want();
                 self.unchecked.insert(attempt, round);
-                if !partition.needs_checked_time(&sub_batch) {
+                if !state.needs_checked_time(&sub_batch) {
                     return (
-                        PartitionCommand::UncheckedPrepare { attempt, priority, sub_batch },
+                        RaftGroupCommand::UncheckedPrepare { attempt, priority, sub_batch },
                         0,
                     );
                 }
                 self.last_round = round;
-                return (PartitionCommand::Prepare { attempt, priority, sub_batch }, round);
+                return (RaftGroupCommand::Prepare { attempt, priority, sub_batch }, round);
             }
-            PartitionCommand::TtlPrepare { attempt, ref sub_batch, ref mut is_checked, .. } => {
+            RaftGroupCommand::TtlPrepare { attempt, ref sub_batch, ref mut is_checked, .. } => {
                 let round = rounds.want();
                 self.unchecked.insert(attempt, round);
-                *is_checked = partition.needs_checked_time(sub_batch);
+                *is_checked = state.needs_checked_time(sub_batch);
                 is_checked.then_some(round)
             }
             // These are applied in the order in which they were admitted (rule 13).
-            PartitionCommand::Decide(ref decide) if decide.attempt.is_remote() => {
+            RaftGroupCommand::Decide(ref decide) if decide.attempt.is_remote() => {
                 let round = self.round_since_begun(decide.attempt).unwrap_or_else(|| rounds.want());
                 self.last_remote_round = round.max(self.last_remote_round);
                 Some(self.last_remote_round)
             }
-            PartitionCommand::Decide(ref decide) if !decide.participants.is_empty() => {
+            RaftGroupCommand::Decide(ref decide) if !decide.participants.is_empty() => {
                 self.unchecked.remove(&decide.attempt)
             }
-            PartitionCommand::Decide(_) => Some(rounds.want()),
+            RaftGroupCommand::Decide(_) => Some(rounds.want()),
             // An earlier leader's Prepare is covered by the round with which our term began.
-            PartitionCommand::Resolve { attempt, .. }
-            | PartitionCommand::TtlResolve { attempt, .. } => self.unchecked.remove(&attempt),
+            RaftGroupCommand::Resolve { attempt, .. }
+            | RaftGroupCommand::TtlResolve { attempt, .. } => self.unchecked.remove(&attempt),
             // An entry's time goes little further than the last round has checked.
             _ if now - self.checked > LEAP_MIN / 2 => Some(rounds.want()),
             // These apply only batches that were checked before they were logged. They overtake nothing.
@@ -151,12 +151,12 @@ impl LeaderTime {
     pub fn check_vote<C>(
         &mut self,
         mut action: TxnAction<C>,
-        partition: &Partition,
+        state: &RaftGroupState,
         cx: &Context,
     ) -> Option<TxnAction<C>> {
         if let TxnAction::Send { message: Message::Vote { attempt, vote }, .. } = &mut action
             && let Vote::Yes { position, .. } = *vote
-            && partition.begins_ttl(*attempt)
+            && state.begins_ttl(*attempt)
         {
             if position <= self.settled_at {
                 *vote = Vote::Conflict;
@@ -184,7 +184,7 @@ impl LeaderTime {
     pub fn advance(
         &mut self,
         rounds: &mut Rounds,
-        partition: &Partition,
+        state: &RaftGroupState,
         raft: &mut RaftGroup,
         cx: &mut Context,
     ) {
@@ -207,7 +207,7 @@ impl LeaderTime {
             }
         }
         if self.settling.is_some_and(|round| round <= confirmed && is_applied) {
-            let (log_time, starts) = (partition.time_bounds(), partition.starts());
+            let (log_time, starts) = (state.time_bounds(), state.starts());
             let (checkers, node, now) = (raft.checkers(), node_time(cx), cx.now.instant);
             if self.keeper.awaits_answers(log_time, starts, checkers, node, now) {
                 return;
@@ -218,16 +218,16 @@ impl LeaderTime {
                 rare!("a leader logged a leap");
             }
             (self.leap, self.is_leaping) = (leap.map(Box::new), leap.is_some());
-            self.settled_at = partition.position();
+            self.settled_at = state.position();
         }
     }
 
     /// The Leap that must be logged before any other command, with its time.
-    pub fn take_leap(&mut self) -> Option<(PartitionCommand, TimeBounds)> {
+    pub fn take_leap(&mut self) -> Option<(RaftGroupCommand, TimeBounds)> {
         self.leap
             .take()
             .map(|leap| (leap.time, leap))
-            .map(|(time, it)| (PartitionCommand::Leap(it), time))
+            .map(|(time, it)| (RaftGroupCommand::Leap(it), time))
     }
 
     pub fn note_leap_applied(&mut self) {
@@ -235,13 +235,17 @@ impl LeaderTime {
     }
 
     /// Returns a Confirm that is due. None is until our node knows all that the log does of the time.
-    pub fn confirm(&mut self, partition: &Partition, cx: &mut Context) -> Option<PartitionCommand> {
-        if let Some(logged) = LoggedTime::unknown_to(node_time(cx), &partition.time_basis()?) {
+    pub fn confirm(
+        &mut self,
+        state: &RaftGroupState,
+        cx: &mut Context,
+    ) -> Option<RaftGroupCommand> {
+        if let Some(logged) = LoggedTime::unknown_to(node_time(cx), &state.time_basis()?) {
             cx.send_local(WorkerId::SYSTEM, LocalMessage::LoggedTime(logged));
             return None;
         }
-        let applied = partition.to_confirm().filter(|_| !self.is_leaping);
-        self.keeper.confirm(applied, node_time(cx), cx.now.instant).map(PartitionCommand::Confirm)
+        let applied = state.to_confirm().filter(|_| !self.is_leaping);
+        self.keeper.confirm(applied, node_time(cx), cx.now.instant).map(RaftGroupCommand::Confirm)
     }
 
     /// The time for the next entry, unless that must wait.
@@ -254,10 +258,10 @@ impl LeaderTime {
         self.keeper.time(node_time(cx), cx.now.instant).filter(|_| !self.is_leaping)
     }
 
-    pub fn read_time(&self, partition: &Partition, cx: &Context) -> ReadTime {
+    pub fn read_time(&self, state: &RaftGroupState, cx: &Context) -> ReadTime {
         self.now(cx).map_or_else(ReadTime::unsettled, |time| ReadTime {
             now: time.earliest,
-            basis: partition.time_basis().unwrap_or_default(),
+            basis: state.time_basis().unwrap_or_default(),
         })
     }
 }

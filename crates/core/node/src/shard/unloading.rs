@@ -11,7 +11,7 @@
 use bytes::Bytes;
 use kore_partition::{CheckpointLoader, rare};
 
-use super::partition_replica::PartitionReplica;
+use super::raft_group_replica::RaftGroupReplica;
 use super::snapshot_transfer::CHUNK_SLICES_MAX;
 use crate::context::Context;
 use crate::memory::MemoryBudget;
@@ -24,7 +24,7 @@ pub(super) struct OwnFileRead {
     loader: Option<CheckpointLoader>,
 }
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     /// Begins or gives up a pass through the file. Call it every Raft tick.
     pub fn unload_or_reload(&mut self, cx: &mut Context) {
         let (must_reload, may_unload) = (self.must_reload(), self.may_unload());
@@ -57,11 +57,11 @@ impl PartitionReplica {
         match read.loader {
             Some(loader) if self.must_reload() => {
                 rare!("a survivor loaded its old state again");
-                self.applier.partition.reload(loader.finish().expect("a file ends a checkpoint"));
+                self.applier.state.reload(loader.finish().expect("a file ends a checkpoint"));
             }
             None if self.may_unload() => {
                 rare!("a restoring replica unloaded its old state");
-                self.applier.partition.unload();
+                self.applier.state.unload();
             }
             _ => {}
         }
@@ -69,7 +69,7 @@ impl PartitionReplica {
 
     /// Call it when the checkpoint file is lost. Memory must not claim a state that is nowhere.
     pub fn restart_if_unloaded(&self, cx: &mut Context) {
-        if self.applier.partition.is_unloaded() {
+        if self.applier.state.is_unloaded() {
             rare!("the checkpoint of an unloaded state was lost");
             cx.effects.push(Effect::Restart { lost: self.id() });
         }
@@ -77,23 +77,23 @@ impl PartitionReplica {
 
     /// The memory that an unloaded state would take at a restart, less what its successor has taken.
     pub fn reserved_memory(&self) -> usize {
-        let partition = &self.applier.partition;
+        let state = &self.applier.state;
         let loaded = self.transfer.as_ref().map_or(0, |transfer| transfer.loaded_bytes());
-        if partition.is_unloaded() { partition.memory_bytes().saturating_sub(loaded) } else { 0 }
+        if state.is_unloaded() { state.memory_bytes().saturating_sub(loaded) } else { 0 }
     }
 
     pub fn must_reload(&self) -> bool {
-        self.applier.partition.is_unloaded() && self.raft.is_rebuilding()
+        self.applier.state.is_unloaded() && self.raft.is_rebuilding()
     }
 
     /// Whether nothing needs the state in memory, and the file has exactly that state.
     fn may_unload(&self) -> bool {
-        let partition = &self.applier.partition;
-        !partition.is_unloaded()
+        let state = &self.applier.state;
+        !state.is_unloaded()
             && self.raft.is_restoring()
             && self.is_state_behind_log()
             && !(self.raft.is_rebuilding() || self.raft.has_diverged())
-            && self.raft.checkpoint_index() == partition.index()
+            && self.raft.checkpoint_index() == state.index()
             && self.checkpoints.is_at_rest()
     }
 
@@ -102,14 +102,14 @@ impl PartitionReplica {
     pub fn room_for_transfer(&self, memory: &MemoryBudget) -> usize {
         match self.may_unload() {
             true => self.raft.room_in(memory, 0),
-            false => self.room_to_replace(memory, self.applier.partition.is_unloaded()),
+            false => self.room_to_replace(memory, self.applier.state.is_unloaded()),
         }
     }
 
     /// However far the node is past its limit, a transfer may load as much as will then cease to count
     /// against that. An unloaded state counts only as far as its successor has yet to be loaded.
     fn room_to_replace(&self, memory: &MemoryBudget, is_unloaded: bool) -> usize {
-        let ours = self.applier.partition.memory_bytes();
+        let ours = self.applier.state.memory_bytes();
         let unused = ours.saturating_sub(self.transfer.as_ref().map_or(0, |it| it.loaded_bytes()));
         let replaced = if is_unloaded { unused } else { ours };
         self.raft.room_in(memory, replaced).max(memory.within_machine(unused))
@@ -125,10 +125,10 @@ impl PartitionReplica {
     fn read_own_file(&mut self, read: OwnFileRead, cx: &mut Context) {
         // The whole group waits for a reload, and each read takes its turn at the disk.
         let slices = if read.loader.is_some() { CHUNK_SLICES_MAX } else { 1 };
-        let (partition, max_bytes) = (self.id(), slices * cx.state.config.slice_bytes);
+        let (group, max_bytes) = (self.id(), slices * cx.state.config.slice_bytes);
         let (to, from) = (cx.id(), read.cursor);
         let task = CheckpointTask::Read { to, from, max_bytes };
-        cx.effects.push(Effect::Checkpoint { partition, task });
+        cx.effects.push(Effect::Checkpoint { group, task });
         self.own_file_read = Some(read.into());
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_model::Instant;
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 
 use crate::NodeConfig;
 
@@ -15,7 +15,7 @@ const EARNED_PER_BYTE: i64 = 2;
 /// node has about four leaders' nodes sending to it.
 const SENDERS: u64 = 4;
 const BYTES_PER_SECOND_MIN: u64 = 16 << 20;
-/// A shard does [`Partition::SCAN_STEPS_MAX`] steps in this time, and at most one page more.
+/// A shard does [`RaftGroupState::SCAN_STEPS_MAX`] steps in this time, and at most one page more.
 const BUDGET_PERIOD: Duration = Duration::from_millis(5);
 
 /// The steps that a shard's scans have taken lately.
@@ -34,7 +34,7 @@ impl ScanBudget {
         if now - self.since >= BUDGET_PERIOD {
             *self = Self { since: now, spent: 0 };
         }
-        self.spent < Partition::SCAN_STEPS_MAX
+        self.spent < RaftGroupState::SCAN_STEPS_MAX
     }
 }
 

@@ -200,7 +200,7 @@ impl ControlReplica {
     /// delays that for long.
     pub fn count_drops(
         &mut self,
-        partition: RaftGroupId,
+        group: RaftGroupId,
         drops: Vec<Collection>,
         highest: u32,
         cx: &mut Context,
@@ -209,7 +209,7 @@ impl ControlReplica {
         let Some(replica) = &mut self.replica else { return };
         for of in drops.into_iter().filter(|of| self.map.dropping.contains_key(of)) {
             let logged = self.drops.entry(of).or_default();
-            logged.entry(partition).and_modify(|it| *it = highest.max(*it)).or_insert(highest);
+            logged.entry(group).and_modify(|it| *it = highest.max(*it)).or_insert(highest);
             if logged.len() == self.map.placements.len() && replica.can_propose() {
                 let highest = std::mem::take(logged).into_values().fold(0, u32::max);
                 let (token, change) =
@@ -224,7 +224,7 @@ impl ControlReplica {
     pub fn answer_numbering(
         &mut self,
         to: NodeId,
-        partition: RaftGroupId,
+        group: RaftGroupId,
         highest: u32,
         cx: &mut Context,
     ) {
@@ -235,15 +235,15 @@ impl ControlReplica {
                 self.supersede(self.map.version + 1, cx);
             }
             let answer = PeerMessage::NumberingAnswer(self.map.reservations.last_version());
-            cx.send(to, partition.into(), answer);
+            cx.send(to, group.into(), answer);
         }
     }
 
     /// Records a torn batch in the map, if we lead. The replica repeats its report until then.
-    pub fn record_tear(&mut self, partition: RaftGroupId, tear: u64, cx: &mut Context) {
+    pub fn record_tear(&mut self, group: RaftGroupId, tear: u64, cx: &mut Context) {
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
-        if !self.map.tears.knows(partition, tear) {
-            let change = MetadataChange::RecordTear { partition, tear };
+        if !self.map.tears.knows(group, tear) {
+            let change = MetadataChange::RecordTear { group, tear };
             propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
         }
     }

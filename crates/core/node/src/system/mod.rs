@@ -348,8 +348,8 @@ impl SystemWorker {
                 LocalMessage::LoggedTime(logged) => self.clock.follow_log(logged),
                 LocalMessage::CheckMap => self.map_check.ask_for_shards(cx),
                 LocalMessage::TrustApplied => self.trust.note_shard_done(),
-                LocalMessage::NoRoomFor(partition, until) => {
-                    self.pressure.note_full_partition(partition, until)
+                LocalMessage::NoRoomFor(raft_group, until) => {
+                    self.pressure.note_full_group(raft_group, until)
                 }
                 LocalMessage::LoadReport { shard, sent, work, logged_bytes, backup_log_bytes } => {
                     self.backup_log_bytes[shard.0 - 1] = backup_log_bytes;
@@ -493,13 +493,13 @@ impl SystemWorker {
             PeerMessage::Compaction(progress) => {
                 cx.effects.push(Effect::Compaction { from, progress })
             }
-            PeerMessage::Dropped(partition, drops, highest) => {
-                self.control.count_drops(partition, drops, highest, cx)
+            PeerMessage::Dropped(group, drops, highest) => {
+                self.control.count_drops(group, drops, highest, cx)
             }
-            PeerMessage::NumberingQuestion(partition, highest) => {
-                self.control.answer_numbering(from, partition, highest, cx)
+            PeerMessage::NumberingQuestion(group, highest) => {
+                self.control.answer_numbering(from, group, highest, cx)
             }
-            PeerMessage::Tear(partition, tear) => self.control.record_tear(partition, tear, cx),
+            PeerMessage::Tear(group, tear) => self.control.record_tear(group, tear, cx),
             PeerMessage::PressureReport(pressure) => self.pressure.hear(from, pressure, cx),
             PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),
             PeerMessage::Pong => self.neighbours.note_pong(from, cx.now.instant),

@@ -46,11 +46,10 @@ impl PressureReports {
         self.ours = short_of;
         let short_of = self.reported(cx);
         let is_at_disk_limit = short_of.is_some() && cx.state.limits.is_at_disk_limit;
-        let full_partitions =
-            self.full_until.keys().copied().filter(|_| short_of.is_some()).collect();
+        let full_groups = self.full_until.keys().copied().filter(|_| short_of.is_some()).collect();
         let (full_streams, staging_room) = (self.full_streams.clone(), self.staging_room);
         let pressure =
-            Pressure { short_of, is_at_disk_limit, full_partitions, full_streams, staging_room };
+            Pressure { short_of, is_at_disk_limit, full_groups, full_streams, staging_room };
         let nodes: Vec<_> = cx.state.map.nodes().map(|(node, _)| node).collect();
         for node in nodes {
             cx.send(node, GroupId::Control, PeerMessage::PressureReport(pressure.clone()));
@@ -81,8 +80,8 @@ impl PressureReports {
     }
 
     /// Lists the partition from the next report on.
-    pub fn note_full_partition(&mut self, partition: RaftGroupId, until: Instant) {
-        let latest = self.full_until.entry(partition).or_default();
+    pub fn note_full_group(&mut self, group: RaftGroupId, until: Instant) {
+        let latest = self.full_until.entry(group).or_default();
         *latest = until.max(*latest);
     }
 

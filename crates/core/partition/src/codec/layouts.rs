@@ -13,7 +13,7 @@ use crate::results::PartResult;
 use crate::table::RowRef;
 use crate::{
     Ack, ApplyPosition, Attempt, BatchPart, ChangeRef, CommitTime, Decide, DecideResult, Decision,
-    IdLifetime, KeyRef, PartResults, Participant, PartitionCommand, Priority, RequestIdPart,
+    IdLifetime, KeyRef, PartResults, Participant, Priority, RaftGroupCommand, RequestIdPart,
     SessionId, SubBatchHeader, Vote,
 };
 
@@ -38,7 +38,7 @@ crate::codec_structs! {
     struct EventRef<'a> { key, value, headers, created }
     struct kore_time::FollowerTime { elapsed, steady_since, woke, is_apart, disputed, is_in_doubt }
     struct KeyRef<'a> { table, bytes }
-    struct Participant { partition, position, has_id, has_events }
+    struct Participant { group, position, has_id, has_events }
     struct Priority { arrived, first }
     struct Receipt { reads, writes, events }
     struct RequestIdPart { digest, fingerprint, lifetime }
@@ -64,7 +64,7 @@ crate::codec_enums! {
     enum IdLifetime { 0 => Generated { created } }
     enum Item<'a> { 0 => Row { 0: table, 1: row }, 1 => Tombstone { 0: table, 1: key } }
     enum PartResult { 1 => Write { 0: written }, 2 => Event { 0: offset } }
-    impl[S: Codec<'a> + Serialize + Deserialize<'a>] enum PartitionCommand<S> {
+    impl[S: Codec<'a> + Serialize + Deserialize<'a>] enum RaftGroupCommand<S> {
         0 => Prepare { attempt, priority, sub_batch },
         1 => Decide { 0: decide },
         3 => Resolve { attempt, position, decision },

@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::*;
 use crate::checkpoint::Item;
 use crate::table::RowRef;
-use crate::{Ack, BatchPart, PartitionCommand, SubBatchHeader, Vote};
+use crate::{Ack, BatchPart, RaftGroupCommand, SubBatchHeader, Vote};
 
 fn compare<'a, T: Codec<'a> + Debug + Deserialize<'a> + Serialize>(bytes: &'a [u8]) {
     let (mut ours, mut derived) = (Reader(bytes), Reader(bytes));
@@ -34,8 +34,8 @@ proptest! {
     ) {
         let bytes = [&[variant], &rest[..]].concat();
         compare::<BatchPart>(&bytes);
-        compare::<PartitionCommand<&[u8]>>(&bytes);
-        compare::<PartitionCommand>(&bytes);
+        compare::<RaftGroupCommand<&[u8]>>(&bytes);
+        compare::<RaftGroupCommand>(&bytes);
         compare::<(Vote, Ack)>(&rest);
         compare::<(RowRef, Duration)>(&rest);
         compare::<Item>(&rest);

@@ -22,7 +22,7 @@ use crate::accepted_gaps::ACCEPTED_GAPS_ID;
 use crate::event_sizes::EVENT_SIZES_ID;
 use crate::start_offsets::row_key;
 use crate::table::{RowRef, TableDelta};
-use crate::{KeyRef, Partition};
+use crate::{KeyRef, RaftGroupState};
 
 /// Why a cut cannot be given another number of Raft groups.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
@@ -39,13 +39,13 @@ pub enum RegroupError {
 /// The state of a new Raft group, while it takes in its partitions.
 #[derive(Debug)]
 pub struct Regrouped {
-    state: Partition,
+    state: RaftGroupState,
     /// The index of expiries needs each to be unique.
     expiries: HashSet<(TableId, Timestamp, Version)>,
 }
 
 impl Regrouped {
-    pub fn new(empty: Partition) -> Self {
+    pub fn new(empty: RaftGroupState) -> Self {
         Self { state: empty, expiries: HashSet::new() }
     }
 
@@ -53,7 +53,7 @@ impl Regrouped {
     /// [`GroupTable::Groups`] are keyed by slot, so `reslot` gives the rows to store for each.
     pub fn absorb(
         &mut self,
-        source: Partition,
+        source: RaftGroupState,
         mut reslot: impl FnMut(&[u8], &[u8]) -> Vec<(Vec<u8>, Vec<u8>)>,
     ) -> Result<(), RegroupError> {
         if source.stats().intents + source.stats().records > 0 {
@@ -87,12 +87,12 @@ impl Regrouped {
         Ok(())
     }
 
-    pub fn finish(self) -> Partition {
+    pub fn finish(self) -> RaftGroupState {
         self.state.into_restored()
     }
 
-    fn takes(&self, source: &Partition, partition: PartitionId) -> Result<bool, RegroupError> {
-        let has = |state: &Partition| state.layout.group_of(partition) == state.id;
+    fn takes(&self, source: &RaftGroupState, partition: PartitionId) -> Result<bool, RegroupError> {
+        let has = |state: &RaftGroupState| state.layout.group_of(partition) == state.id;
         if has(source) { Ok(has(&self.state)) } else { Err(RegroupError::Misplaced(partition)) }
     }
 
@@ -105,14 +105,14 @@ impl Regrouped {
         self.state.table_mut(table).put(row);
     }
 
-    fn absorb_start_offset(&mut self, source: &Partition, log: EventLogId) {
+    fn absorb_start_offset(&mut self, source: &RaftGroupState, log: EventLogId) {
         let table = START_OFFSETS_ID;
         if let Some(row) = source.row(KeyRef { table, bytes: &row_key(log, source.layout) }) {
             self.put(table, RowRef { key: &row_key(log, self.state.layout), ..row });
         }
     }
 
-    fn absorb_request_ids(&mut self, source: &Partition) -> Result<(), RegroupError> {
+    fn absorb_request_ids(&mut self, source: &RaftGroupState) -> Result<(), RegroupError> {
         // A cluster from before partitions shared groups has digests that do not name theirs.
         let only = (source.partitions().count() == 1).then(|| source.id.first_partition());
         for mut change in source.request_ids.unsaved() {
@@ -131,7 +131,7 @@ impl Regrouped {
         Ok(())
     }
 
-    fn absorb_time(&mut self, source: &Partition) {
+    fn absorb_time(&mut self, source: &RaftGroupState) {
         let state = &mut self.state;
         state.starts = state.starts.into_iter().chain(source.starts).reduce(|a, b| a.merge(b));
         state.timeline =
@@ -143,7 +143,7 @@ impl Regrouped {
     }
 }
 
-impl Partition {
+impl RaftGroupState {
     fn partition_of_row(&self, table: TableId, key: &[u8]) -> PartitionId {
         match [GroupTable::Owners.id(), GroupTable::Offsets.id()].contains(&table) {
             true => self.layout.partition_of_key(GroupTable::group_of(key)),
@@ -162,7 +162,7 @@ mod tests {
     use kore_model::{Layout, RaftGroupId, Term};
 
     use super::*;
-    use crate::{ApplyPosition, EntryBuilder, PartitionCommand, TimeBounds};
+    use crate::{ApplyPosition, EntryBuilder, RaftGroupCommand, TimeBounds};
 
     const TABLE: TableId = TableId(1);
     const OLD: Layout = Layout::new(2, None);
@@ -172,11 +172,14 @@ mod tests {
     }
 
     /// Each source has one row, of the same version and expiry.
-    fn merged() -> Partition {
-        let mut merged =
-            Regrouped::new(Partition::new(RaftGroupId(0), Layout::new(2, Some(1)), Duration::ZERO));
+    fn merged() -> RaftGroupState {
+        let mut merged = Regrouped::new(RaftGroupState::new(
+            RaftGroupId(0),
+            Layout::new(2, Some(1)),
+            Duration::ZERO,
+        ));
         for (group, position) in OLD.groups().zip([9, 7]) {
-            let mut source = Partition::new(group, OLD, Duration::ZERO);
+            let mut source = RaftGroupState::new(group, OLD, Duration::ZERO);
             let (key, expires) = (&key_in(group), Some(Timestamp(1000)));
             source.table_mut(TABLE).put(RowRef { key, version: Version(7), expires, value: b"" });
             source.position = ApplyPosition(position);
@@ -196,7 +199,7 @@ mod tests {
             let mut state = merged();
             state.table_mut(TABLE).delete(&key_in(deleted));
             let time = TimeBounds { earliest: Timestamp(1001), latest: Timestamp(1001) };
-            let sweep = EntryBuilder::new(&PartitionCommand::Sweep).finish(time);
+            let sweep = EntryBuilder::new(&RaftGroupCommand::Sweep).finish(time);
             state.apply(Term(1), &sweep.into(), |_, _| {}).unwrap();
             assert_eq!(state.stats().keys, 0);
         }

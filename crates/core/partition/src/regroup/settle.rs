@@ -11,19 +11,19 @@ use kore_time::Leap;
 
 use super::RegroupError;
 use crate::{
-    Ack, ApplyOutput, Attempt, BatchPart, Decision, EntryBuilder, PartResults, Partition,
-    PartitionCommand,
+    Ack, ApplyOutput, Attempt, BatchPart, Decision, EntryBuilder, PartResults, RaftGroupCommand,
+    RaftGroupState,
 };
 
 /// A state without the rows and the request IDs that settling does not need. Those of all the
 /// groups fit in memory together.
 #[derive(Debug)]
 pub struct InFlight {
-    state: Partition,
+    state: RaftGroupState,
     entries: Vec<Bytes>,
 }
 
-impl Partition {
+impl RaftGroupState {
     pub fn into_in_flight(mut self) -> InFlight {
         let mut kept = Self::new(self.id, self.layout, self.request_ids.window());
         for (_, intent) in self.intents.all.sorted() {
@@ -68,7 +68,7 @@ fn abort_undecided(all: &mut [InFlight], group: usize) {
         let record = of(all, attempt.home).state.record(attempt);
         if record.is_none_or(|it| it.decision(id, position) == Decision::Abort) {
             let (position, decision) = (Some(position), Decision::Abort);
-            all[group].run(PartitionCommand::Resolve { attempt, position, decision });
+            all[group].run(RaftGroupCommand::Resolve { attempt, position, decision });
         }
     }
 }
@@ -77,16 +77,16 @@ fn finish_decided(all: &mut [InFlight], attempt: Attempt) {
     while let Some(record) = of(all, attempt.home).state.record(attempt).cloned() {
         let mut offsets = PartResults::default();
         for voter in &record.participants {
-            let decision = record.decision(voter.partition, voter.position);
+            let decision = record.decision(voter.group, voter.position);
             let position = Some(voter.position);
-            let voter = of(all, voter.partition);
+            let voter = of(all, voter.group);
             let resolve =
                 voter.state.resolve_command(attempt, position, decision, record.committed);
             offsets.merge(&voter.run(resolve));
         }
         of(all, attempt.home).run(match record.is_awaiting_offsets() {
-            true => PartitionCommand::Complete { attempt, offsets },
-            false => PartitionCommand::Forget(vec![attempt]),
+            true => RaftGroupCommand::Complete { attempt, offsets },
+            false => RaftGroupCommand::Forget(vec![attempt]),
         });
     }
 }
@@ -100,7 +100,7 @@ fn align_time(all: &mut [InFlight]) -> Result<(), RegroupError> {
     let are_alike = times.iter().all(|it| it.0.has_leaps_of(&times[0].0));
     if !are_alike || all.iter().any(|it| it.state.starts().is_some()) {
         for (group, leap) in all.iter_mut().zip(leaps) {
-            group.run(PartitionCommand::Leap(leap.into()));
+            group.run(RaftGroupCommand::Leap(leap.into()));
         }
     }
     Ok(())
@@ -112,11 +112,11 @@ fn of(all: &mut [InFlight], group: RaftGroupId) -> &mut InFlight {
 
 impl InFlight {
     /// Applies the command as often as it asks to be. Returns the offsets that it assigned.
-    fn run(&mut self, command: PartitionCommand) -> PartResults {
+    fn run(&mut self, command: RaftGroupCommand) -> PartResults {
         let (mut next, mut assigned) = (Some(command), PartResults::default());
         while let Some(command) = next.take() {
             let time = match &command {
-                PartitionCommand::Leap(leap) => leap.time,
+                RaftGroupCommand::Leap(leap) => leap.time,
                 _ => self.state.time_bounds(),
             };
             let entry = Bytes::from(EntryBuilder::new(&command).finish(time));

@@ -12,7 +12,8 @@ use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
 use kore_model::transaction::{TransactionBatch, TransactionRequest};
 use kore_model::*;
 use kore_partition::{
-    ApplyOutput, EntryBuilder, LocalRead, Partition, PartitionCommand, ReadTime, RowKey, TimeBounds,
+    ApplyOutput, EntryBuilder, LocalRead, RaftGroupCommand, RaftGroupState, ReadTime, RowKey,
+    TimeBounds,
 };
 use kore_transactions::{StagingTarget, Transaction, TransactionHost};
 
@@ -43,7 +44,7 @@ pub struct Rig {
     /// The request that was last about to run.
     next: Option<TransactionRequest>,
     catalog: Catalog,
-    groups: Vec<(Partition, Option<TxnLeader<()>>)>,
+    groups: Vec<(RaftGroupState, Option<TxnLeader<()>>)>,
     actions: VecDeque<(RaftGroupId, TxnAction<()>)>,
     last_id: u64,
 }
@@ -70,7 +71,7 @@ impl Host {
             next: None,
             groups: ids
                 .clone()
-                .map(|id| (Partition::new(id, layout, Duration::from_secs(1)), None))
+                .map(|id| (RaftGroupState::new(id, layout, Duration::from_secs(1)), None))
                 .collect(),
             catalog,
             actions: VecDeque::new(),
@@ -177,7 +178,7 @@ impl Rig {
     pub fn pass(&mut self, span: Duration) {
         self.now = self.now + span;
         for nth in 0..self.groups.len() {
-            self.apply(self.groups[nth].0.id(), &PartitionCommand::Sweep);
+            self.apply(self.groups[nth].0.id(), &RaftGroupCommand::Sweep);
         }
     }
 
@@ -195,7 +196,7 @@ impl Rig {
         let id = &mut self.catalog.streams.get_mut("out").unwrap().id;
         let old = Collection::Stream(std::mem::replace(id, StreamId(id.0 + 1)));
         for nth in 0..self.groups.len() {
-            self.apply(self.groups[nth].0.id(), &PartitionCommand::Drop(old));
+            self.apply(self.groups[nth].0.id(), &RaftGroupCommand::Drop(old));
         }
     }
 
@@ -270,7 +271,7 @@ impl Rig {
         reply
     }
 
-    fn apply(&mut self, at: RaftGroupId, command: &PartitionCommand) {
+    fn apply(&mut self, at: RaftGroupId, command: &RaftGroupCommand) {
         let entry =
             EntryBuilder::new(command).finish(TimeBounds { earliest: self.now, latest: self.now });
         let (state, mut outputs, mut events) =
@@ -302,9 +303,9 @@ impl Rig {
     }
 
     fn act(&mut self, at: RaftGroupId, act: impl FnOnce(&mut TxnLeader<()>, &mut TxnContext<()>)) {
-        let ((partition, leader), mut actions) = (&mut self.groups[at.0 as usize], Vec::new());
-        let cx = &mut TxnContext { now: Instant(0), partition, actions: &mut actions };
-        act(leader.get_or_insert_with(|| TxnLeader::new(partition.term(), cx)), cx);
+        let ((state, leader), mut actions) = (&mut self.groups[at.0 as usize], Vec::new());
+        let cx = &mut TxnContext { now: Instant(0), state, actions: &mut actions };
+        act(leader.get_or_insert_with(|| TxnLeader::new(state.term(), cx)), cx);
         self.actions.extend(actions.into_iter().map(|action| (at, action)));
     }
 }

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_model::{EventsChange, LogEnd};
-use kore_partition::Partition;
+use kore_partition::RaftGroupState;
 
 use super::point::{LogSinceBase, ROOT};
 use crate::{Error, Repository};
@@ -17,7 +17,7 @@ const READ_AHEAD: usize = 16;
 pub(crate) async fn replay(
     repository: &Repository,
     log: &LogSinceBase,
-    state: &mut Partition,
+    state: &mut RaftGroupState,
     mut store: impl FnMut(EventsChange) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let group = state.id();

@@ -85,6 +85,7 @@ impl HotHomes {
 fn has_events_away(batch: &Batch, home: PartitionId, catalog: &Catalog) -> bool {
     batch.events.iter().any(|append| {
         let stream = catalog.stream(&append.stream).ok();
-        stream.and_then(|it| catalog.raft_partition(it, it.partition_of(append)).ok()) != Some(home)
+        stream.and_then(|it| catalog.cluster_partition(it, it.partition_of(append)).ok())
+            != Some(home)
     })
 }

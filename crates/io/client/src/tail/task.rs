@@ -109,7 +109,7 @@ impl TailTask {
         let to_open = self.client.driver.with(|dispatcher| {
             self.subscriptions.assign(|partition| {
                 dispatcher.find_leader(
-                    map.group_of(map.catalog.raft_partition(&self.stream, partition).ok()?),
+                    map.group_of(map.catalog.cluster_partition(&self.stream, partition).ok()?),
                 )
             })
         });
@@ -195,7 +195,7 @@ impl TailTask {
         let mut is_stream_unknown = false;
         for PartitionStop { partition, reason, preferred_follower: follower } in stops {
             let map = self.client.map();
-            let group = map.group_of(map.catalog.raft_partition(&self.stream, partition)?);
+            let group = map.group_of(map.catalog.cluster_partition(&self.stream, partition)?);
             match reason {
                 NotAttempted::Busy { .. } => {
                     let followers = self.client.driver.with(|it| it.followers(group));

@@ -110,7 +110,7 @@ impl SessionPartition {
         requested: FetchPartition,
     ) -> Self {
         let retained = backend.retained_offsets(&topic_partition);
-        let was_leader = backend.leader(topic_partition.raft_partition) == Some(backend.id());
+        let was_leader = backend.leader(topic_partition.cluster_partition) == Some(backend.id());
         Self {
             topic_partition,
             topic_ref,
@@ -213,11 +213,11 @@ impl SessionPartition {
             map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
         };
         let Range { start, end } = backend.retained_offsets(&self.topic_partition);
-        let may_redirect = backend.leader(self.topic_partition.raft_partition)
+        let may_redirect = backend.leader(self.topic_partition.cluster_partition)
             == Some(backend.id())
             && (start..=end).contains(&self.requested.from)
             && !is_in_client_rack(&backend.id());
-        live_replicas(map, self.topic_partition.raft_partition)
+        live_replicas(map, self.topic_partition.cluster_partition)
             .find(|node| may_redirect && is_in_client_rack(node))
     }
 
@@ -322,7 +322,7 @@ impl SessionPartition {
         broker: &Broker<H>,
         from: Offset,
     ) -> Result<(), Code> {
-        let leader = broker.backend.leader(self.topic_partition.raft_partition);
+        let leader = broker.backend.leader(self.topic_partition.cluster_partition);
         let was_leader =
             std::mem::replace(&mut self.was_leader, leader == Some(broker.backend.id()));
         if leader.is_none() || (was_leader && !self.was_leader) {

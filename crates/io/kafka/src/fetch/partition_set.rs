@@ -205,12 +205,12 @@ impl<H: BrokerBackend> PartitionSet<H> {
                 (partition.watcher_index, partition.index_in_watcher) =
                     (self.watchers.len(), index_in_watcher);
             }
-            let raft_partitions = partitions
+            let cluster_partitions = partitions
                 .iter()
-                .map(|partition| partition.topic_partition.raft_partition)
+                .map(|partition| partition.topic_partition.cluster_partition)
                 .collect();
             self.watchers
-                .push(backend.watch(partitions[0].topic_partition.stream, raft_partitions));
+                .push(backend.watch(partitions[0].topic_partition.stream, cluster_partitions));
         }
     }
 }

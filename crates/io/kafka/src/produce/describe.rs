@@ -58,9 +58,9 @@ impl<H: BrokerBackend> Broker<H> {
         of: &TopicPartition,
         room: usize,
     ) -> Result<Vec<described::ProducerState>, Code> {
-        let scan = Scan { partition: of.raft_partition, ..Scan::new(PRODUCERS).live() };
+        let scan = Scan { partition: of.cluster_partition, ..Scan::new(PRODUCERS).live() };
         let scan = scan.with_prefix(format!("{}/", of.stream));
-        let mut scan = scan.routed_by(self.routing_keys(map).of(of.raft_partition));
+        let mut scan = scan.routed_by(self.routing_keys(map).of(of.cluster_partition));
         let mut producers = Vec::new();
         while producers.len() < room {
             let response =

@@ -305,7 +305,7 @@ impl<H: BrokerBackend> Broker<H> {
             return Err(RETRY_UNCHANGED.into());
         }
         let is_held = topic_partition.is_held_by(self.backend.id(), &map);
-        if !is_held || self.backend.leader(topic_partition.raft_partition).is_none() {
+        if !is_held || self.backend.leader(topic_partition.cluster_partition).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
         }
         let (mut unpacked, _permit) = self.unpack(&produced, &connection.unpacking).await?;
@@ -313,7 +313,8 @@ impl<H: BrokerBackend> Broker<H> {
             // An event with no time of its own has that of its commit.
             unpacked.events.iter_mut().for_each(|it| it.created = None);
         }
-        let leads = self.backend.leader(topic_partition.raft_partition) == Some(self.backend.id());
+        let leads =
+            self.backend.leader(topic_partition.cluster_partition) == Some(self.backend.id());
         attempt.bundle = (leads && !produced.is_transactional)
             .then(|| produced.bundle(&unpacked, self.config.compresses))
             .flatten();

@@ -138,7 +138,7 @@ impl RoutingKeys {
     /// The key of a producer's row. It includes the user's name, so a user who claims another's
     /// producer ID still gets separate rows and request IDs.
     fn key(&self, topic_partition: &TopicPartition, producer: i64, user: Option<&str>) -> Key {
-        let routing_key = self.of(topic_partition.raft_partition);
+        let routing_key = self.of(topic_partition.cluster_partition);
         let owner = user.map(|user| format!("/{user}")).unwrap_or_default();
         Key::new(PRODUCERS, format!("{}/{producer:x}{owner}", topic_partition.stream))
             .routed_by(routing_key)

@@ -339,7 +339,7 @@ impl<H: BrokerBackend> Broker<H> {
             stream: it.name.clone(),
             stream_id: it.stream,
             partition: it.partition,
-            routing_key: self.routing_keys(map).of(it.raft_partition),
+            routing_key: self.routing_keys(map).of(it.cluster_partition),
         })
     }
 }

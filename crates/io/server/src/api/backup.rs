@@ -81,7 +81,7 @@ impl Api {
                 NodeResponse::Unavailable
             }
             NodeRequest::Steps(steps) => {
-                let run = |(partition, step)| self.run_step(partition, step);
+                let run = |(group, step)| self.run_step(group, step);
                 NodeResponse::Steps(join_all(steps.into_iter().map(run)).await)
             }
             NodeRequest::Standby(change) => self.change_standby(change).await,
@@ -156,8 +156,8 @@ impl Api {
         }
     }
 
-    async fn run_step(&self, partition: RaftGroupId, step: CutRequest) -> CutResponse {
-        let Ok(job) = Job::cut(&self.node.view.map(), partition, step) else {
+    async fn run_step(&self, group: RaftGroupId, step: CutRequest) -> CutResponse {
+        let Ok(job) = Job::cut(&self.node.view.map(), group, step) else {
             return CutResponse::Refused;
         };
         match self.node.run(job, RequestCost::of(0), clock::instant() + TIMEOUT).await {

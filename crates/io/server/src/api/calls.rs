@@ -282,7 +282,7 @@ impl Api {
         // would call a new one unknown.
         let find = |map: &Arc<ClusterMap>| {
             named.iter().try_for_each(|&(stream, partition)| {
-                map.catalog.raft_partition(map.catalog.stream(stream)?, partition).map(drop)
+                map.catalog.cluster_partition(map.catalog.stream(stream)?, partition).map(drop)
             })
         };
         self.forwarder.look_up(timeout / 2, false, find).await?;

@@ -191,8 +191,8 @@ impl GroupService {
     pub async fn list_by_partition(&self) -> Vec<(PartitionId, Vec<GroupSummary>)> {
         let (layout, map) = (self.node.layout, self.node.view.map());
         let led = layout.groups().filter(|it| self.node.term_led(it.first_partition()).is_ok());
-        let list = async |partition| {
-            (partition, self.call(None, |caller| Input::List { caller, partition }).await)
+        let list = async |raft_group| {
+            (raft_group, self.call(None, |caller| Input::List { caller, raft_group }).await)
         };
         let mut by_partition = BTreeMap::<_, Vec<_>>::new();
         for (raft_group, listed) in join_all(led.map(list).collect::<Vec<_>>()).await {
@@ -258,7 +258,7 @@ impl GroupService {
 
     async fn run(self: Arc<Self>, tag: GroupBatchTag, batch: Batch) {
         let (job, cost) = (
-            Job::for_group_coordinator(tag.partition, tag.home, &batch),
+            Job::for_group_coordinator(tag.raft_group, tag.home, &batch),
             batch.parts() * PART_BYTES,
         );
         let deadline = clock::instant() + GROUP_BATCH_TIMEOUT;

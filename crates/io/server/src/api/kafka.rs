@@ -232,7 +232,7 @@ impl BrokerBackend for KafkaBackend {
     }
 
     fn earliest_date(&self, partition: &TopicPartition, time: Timestamp) -> Timestamp {
-        self.0.node.events.earliest_date(partition.raft_partition, time)
+        self.0.node.events.earliest_date(partition.cluster_partition, time)
     }
 
     fn admit_staging(
@@ -241,8 +241,10 @@ impl BrokerBackend for KafkaBackend {
         request: StagingRequest,
     ) -> Result<(), NotAttempted> {
         let map = self.map();
-        let replicas =
-            map.placement(map.group_of(to.raft_partition)).into_iter().flat_map(|it| it.holders());
+        let replicas = map
+            .placement(map.group_of(to.cluster_partition))
+            .into_iter()
+            .flat_map(|it| it.holders());
         self.0.node.staging.lock().admit(replicas, request, std::time::Instant::now())
     }
 
@@ -251,7 +253,7 @@ impl BrokerBackend for KafkaBackend {
     }
 
     fn stored_bytes(&self, partition: &TopicPartition) -> u64 {
-        self.0.node.events.stored_bytes(partition.stream, partition.raft_partition)
+        self.0.node.events.stored_bytes(partition.stream, partition.cluster_partition)
     }
 
     fn disk_usage(&self) -> (u64, u64) {
@@ -261,7 +263,7 @@ impl BrokerBackend for KafkaBackend {
 
     async fn earliest(&self, partition: &TopicPartition) -> Result<Offset, NotAttempted> {
         while let Some(hole) =
-            self.0.node.events.leading_hole(partition.stream, partition.raft_partition)
+            self.0.node.events.leading_hole(partition.stream, partition.cluster_partition)
         {
             match self.read(partition, Start::Offset(hole.offsets.start), 0).await {
                 Ok(_) => break,
@@ -280,10 +282,11 @@ impl BrokerBackend for KafkaBackend {
         from: Offset,
         timestamp: Timestamp,
     ) -> Offset {
-        let (node, stream, raft_partition) =
-            (self.0.node.clone(), partition.stream, partition.raft_partition);
-        let from = self.0.fanout.skip_older_in_tier(stream, raft_partition, from, timestamp).await;
-        let skip = move || node.events.skip_older(stream, raft_partition, from, timestamp);
+        let (node, stream, cluster_partition) =
+            (self.0.node.clone(), partition.stream, partition.cluster_partition);
+        let from =
+            self.0.fanout.skip_older_in_tier(stream, cluster_partition, from, timestamp).await;
+        let skip = move || node.events.skip_older(stream, cluster_partition, from, timestamp);
         self.0.fanout.cold_reader.search(skip).await
     }
 
@@ -306,7 +309,7 @@ impl BrokerBackend for KafkaBackend {
         let (api, cursor) = (self.0.clone(), cursor(partition, from));
         Box::pin(async move {
             // The peers' word holds only for a hole that was found before they were asked.
-            let hole = api.node.events.leading_hole(cursor.stream, cursor.raft_partition);
+            let hole = api.node.events.leading_hole(cursor.stream, cursor.cluster_partition);
             // These futures are boxed because they are large, and many reads may wait to begin.
             let page = Box::pin(api.fanout.read_lacking(&cursor, max_bytes)).await;
             // Clients rely on the log start offset in every response, so advance it at once.
@@ -347,6 +350,6 @@ impl kore_kafka::PartitionWatcher for Watcher {
 }
 
 fn cursor(partition: &TopicPartition, at: Start) -> ReadCursor {
-    let TopicPartition { name, stream, partition, raft_partition } = partition.clone();
-    ReadCursor { name, stream, partition, raft_partition, at }
+    let TopicPartition { name, stream, partition, cluster_partition } = partition.clone();
+    ReadCursor { name, stream, partition, cluster_partition, at }
 }

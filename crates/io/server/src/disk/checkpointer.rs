@@ -59,10 +59,10 @@ impl Checkpointer {
         Ok(Self { queues, ledger: ledger.clone() })
     }
 
-    pub fn queue(&self, partition: RaftGroupId, task: CheckpointTask) {
+    pub fn queue(&self, group: RaftGroupId, task: CheckpointTask) {
         // The plain remainder would map all of a shard's partitions to one thread.
-        let thread = (partition.0 + partition.0 / 7) as usize % THREADS;
-        self.queues[thread].send((partition, task)).expect("the threads run until the end");
+        let thread = (group.0 + group.0 / 7) as usize % THREADS;
+        self.queues[thread].send((group, task)).expect("the threads run until the end");
     }
 }
 
@@ -70,9 +70,9 @@ impl Checkpointer {
 /// rewritten from memory.
 pub fn scrub(node: &Node) {
     loop {
-        for partition in node.checkpoints.partitions() {
+        for group in node.checkpoints.groups() {
             let mut from = None;
-            while let Some(chunk) = read(partition, from, SCRUB_BYTES, node)
+            while let Some(chunk) = read(group, from, SCRUB_BYTES, node)
                 && !chunk.blocks.is_empty()
             {
                 from = Some(chunk.next);
@@ -104,33 +104,33 @@ impl CheckpointThread {
                 Some(due) => tasks.recv_timeout(due.saturating_duration_since(Instant::now())),
             };
             match next {
-                Ok((partition, task)) => self.run_task(partition, task),
+                Ok((group, task)) => self.run_task(group, task),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             let now = Instant::now();
-            while let Some((&partition, _)) = self.pausing.iter().find(|(_, due)| **due <= now) {
-                self.end_pause(partition);
+            while let Some((&group, _)) = self.pausing.iter().find(|(_, due)| **due <= now) {
+                self.end_pause(group);
             }
             if now >= retry_at {
-                for (partition, task) in std::mem::take(&mut self.delayed) {
-                    self.run_task(partition, task);
+                for (group, task) in std::mem::take(&mut self.delayed) {
+                    self.run_task(group, task);
                 }
                 retry_at = Instant::now() + PAUSE_WHEN_FULL;
             }
         }
     }
 
-    fn run_task(&mut self, partition: RaftGroupId, task: CheckpointTask) {
+    fn run_task(&mut self, group: RaftGroupId, task: CheckpointTask) {
         // A partition's tasks are answered in order.
-        self.end_pause(partition);
+        self.end_pause(group);
         let input = match task {
             CheckpointTask::Reserve { bytes } => {
-                self.remove_draft(partition);
-                if self.ledger.reserve(partition, bytes, &self.node.checkpoints.draft_bytes()) {
-                    Input::CheckpointWritten { partition }
+                self.remove_draft(group);
+                if self.ledger.reserve(group, bytes, &self.node.checkpoints.draft_bytes()) {
+                    Input::CheckpointWritten { group }
                 } else {
-                    Input::CheckpointRefused { partition }
+                    Input::CheckpointRefused { group }
                 }
             }
             CheckpointTask::Write { fresh, ref blocks, ref end_offsets, pause } => {
@@ -138,78 +138,78 @@ impl CheckpointThread {
                 let bytes = blocks.iter().map(Bytes::len).sum::<usize>() as u64 + WRITE_OVERHEAD;
                 self.ledger.keep_ballast_ahead();
                 let written = loop {
-                    match save(partition, fresh, blocks, end_offsets.as_ref(), node) {
-                        Err(Error::Full) if self.ledger.lend(partition, bytes) => {}
+                    match save(group, fresh, blocks, end_offsets.as_ref(), node) {
+                        Err(Error::Full) if self.ledger.lend(group, bytes) => {}
                         written => break written,
                     }
                 };
                 let is_full = matches!(written, Err(Error::Full));
-                let is_draft = || fresh || node.checkpoints.draft_bytes().contains_key(&partition);
+                let is_draft = || fresh || node.checkpoints.draft_bytes().contains_key(&group);
                 let is_append = is_full && !is_draft();
                 // A rewrite would make room, and cannot begin while this write waits for it.
                 let gives_way =
-                    is_append && self.ledger.can_shrink(node.checkpoints.file_bytes(partition));
+                    is_append && self.ledger.can_shrink(node.checkpoints.file_bytes(group));
                 let is_delayed = is_append && !gives_way;
-                self.space.report(SpaceShortage::Checkpoint(partition), is_delayed);
+                self.space.report(SpaceShortage::Checkpoint(group), is_delayed);
                 if is_delayed {
-                    self.delayed.insert(partition, task);
+                    self.delayed.insert(group, task);
                     return;
                 } else if gives_way {
-                    ask_for_new_file(partition, node);
-                    Input::CheckpointWritten { partition }
+                    ask_for_new_file(group, node);
+                    Input::CheckpointWritten { group }
                 } else if is_full {
-                    self.remove_draft(partition);
-                    Input::CheckpointRefused { partition }
+                    self.remove_draft(group);
+                    Input::CheckpointRefused { group }
                 } else {
-                    written.unwrap_or_else(|error| report_damage(partition, error, node));
+                    written.unwrap_or_else(|error| report_damage(group, error, node));
                     if is_last {
-                        self.ledger.release(partition);
+                        self.ledger.release(group);
                     } else if pause >= PAUSE_MIN {
-                        self.pausing.insert(partition, Instant::now() + pause);
+                        self.pausing.insert(group, Instant::now() + pause);
                         return;
                     }
-                    Input::CheckpointWritten { partition }
+                    Input::CheckpointWritten { group }
                 }
             }
             CheckpointTask::Read { to, from, max_bytes } => {
-                let chunk = read(partition, from, max_bytes, &self.node);
-                Input::CheckpointRead { partition, to, from, chunk }
+                let chunk = read(group, from, max_bytes, &self.node);
+                Input::CheckpointRead { group, to, from, chunk }
             }
             CheckpointTask::Remove => {
                 // A full file system may refuse even a deletion, and no later task may pass this one.
-                while is_disk_full_or_halt(self.node.checkpoints.remove(partition)) {
+                while is_disk_full_or_halt(self.node.checkpoints.remove(group)) {
                     sleep(PAUSE_WHEN_FULL);
                 }
-                self.ledger.release(partition);
-                if self.delayed.remove(&partition).is_none() {
+                self.ledger.release(group);
+                if self.delayed.remove(&group).is_none() {
                     return;
                 }
-                self.space.report(SpaceShortage::Checkpoint(partition), false);
-                Input::CheckpointWritten { partition }
+                self.space.report(SpaceShortage::Checkpoint(group), false);
+                Input::CheckpointWritten { group }
             }
         };
-        self.answer(partition, input);
+        self.answer(group, input);
     }
 
-    fn end_pause(&mut self, partition: RaftGroupId) {
-        if self.pausing.remove(&partition).is_some() {
-            self.answer(partition, Input::CheckpointWritten { partition });
+    fn end_pause(&mut self, group: RaftGroupId) {
+        if self.pausing.remove(&group).is_some() {
+            self.answer(group, Input::CheckpointWritten { group });
         }
     }
 
-    fn answer(&self, partition: RaftGroupId, input: Input) {
-        self.node.inbox(self.node.worker_of(partition.into())).post([input]);
+    fn answer(&self, group: RaftGroupId, input: Input) {
+        self.node.inbox(self.node.worker_of(group.into())).post([input]);
     }
 
-    fn remove_draft(&self, partition: RaftGroupId) {
-        self.node.checkpoints.remove_draft(partition).unwrap_or_else(|it| halt(it));
-        self.ledger.release(partition);
+    fn remove_draft(&self, group: RaftGroupId) {
+        self.node.checkpoints.remove_draft(group).unwrap_or_else(|it| halt(it));
+        self.ledger.release(group);
     }
 }
 
 /// Writes one slice of a checkpoint. The last has `end_offsets`.
 fn save(
-    partition: RaftGroupId,
+    group: RaftGroupId,
     fresh: bool,
     blocks: &[Bytes],
     end_offsets: Option<&EndOffsets>,
@@ -222,7 +222,7 @@ fn save(
             return Err(Error::Full);
         }
     }
-    node.checkpoints.save(partition, fresh, blocks, end_offsets.is_some())
+    node.checkpoints.save(group, fresh, blocks, end_offsets.is_some())
 }
 
 fn save_map(node: &Node) -> Result<(), Error> {
@@ -232,27 +232,27 @@ fn save_map(node: &Node) -> Result<(), Error> {
 
 /// Reads blocks of complete checkpoints. Damage is reported to the partition's worker.
 pub fn read(
-    partition: RaftGroupId,
+    group: RaftGroupId,
     from: Option<CheckpointCursor>,
     max_bytes: usize,
     node: &Node,
 ) -> Option<SnapshotChunk> {
     let from = from.map(|CheckpointCursor { file, offset }| CheckpointPosition { file, offset });
-    let read = node.checkpoints.read(partition, from, max_bytes);
+    let read = node.checkpoints.read(group, from, max_bytes);
     let (blocks, CheckpointPosition { file, offset }) =
-        read.map_err(|error| report_damage(partition, error, node)).ok()??;
+        read.map_err(|error| report_damage(group, error, node)).ok()??;
     Some(SnapshotChunk { blocks, next: CheckpointCursor { file, offset } })
 }
 
 /// Tells the partition's worker that its checkpoint is damaged. Any other error stops the node.
-fn report_damage(partition: RaftGroupId, error: Error, node: &Node) {
+fn report_damage(group: RaftGroupId, error: Error, node: &Node) {
     if !error.is_damage() {
         halt(error);
     }
     warn!("{error}, and will be written again from memory");
-    ask_for_new_file(partition, node);
+    ask_for_new_file(group, node);
 }
 
-fn ask_for_new_file(partition: RaftGroupId, node: &Node) {
-    node.inbox(node.worker_of(partition.into())).post([Input::CheckpointLost { partition }]);
+fn ask_for_new_file(group: RaftGroupId, node: &Node) {
+    node.inbox(node.worker_of(group.into())).post([Input::CheckpointLost { group }]);
 }

@@ -86,8 +86,8 @@ impl RewriteLedger {
     }
 
     /// Frees room for a write of the partition's draft. Returns false if there is none for it.
-    pub fn lend(&self, partition: RaftGroupId, bytes: u64) -> bool {
-        self.state.lock().reserved.contains_key(&partition) && self.ballast.lock().lend(bytes)
+    pub fn lend(&self, group: RaftGroupId, bytes: u64) -> bool {
+        self.state.lock().reserved.contains_key(&group) && self.ballast.lock().lend(bytes)
     }
 
     /// Whether the ballast would hold a rewrite of a file of this size now, and get more back.
@@ -114,13 +114,13 @@ impl RewriteLedger {
     }
 
     /// Reserves room for a draft of a state of this size, and returns whether there was any.
-    pub fn reserve(&self, partition: RaftGroupId, bytes: u64, drafts: &DraftSizes) -> bool {
-        self.state.lock().reserve(partition, bytes, drafts, self.free_space())
+    pub fn reserve(&self, group: RaftGroupId, bytes: u64, drafts: &DraftSizes) -> bool {
+        self.state.lock().reserve(group, bytes, drafts, self.free_space())
     }
 
-    pub fn release(&self, partition: RaftGroupId) {
+    pub fn release(&self, group: RaftGroupId) {
         let mut state = self.state.lock();
-        if state.reserved.remove(&partition).is_some() {
+        if state.reserved.remove(&group).is_some() {
             self.adjust_ballast(&state);
         }
     }
@@ -181,14 +181,14 @@ impl LedgerState {
 
     fn reserve(
         &mut self,
-        partition: RaftGroupId,
+        group: RaftGroupId,
         bytes: u64,
         drafts: &DraftSizes,
         free: FreeSpace,
     ) -> bool {
-        self.reserved.remove(&partition);
+        self.reserved.remove(&group);
         let needed = draft_size(bytes);
-        let written = |partition| drafts.get(partition).copied().unwrap_or(0);
+        let written = |group| drafts.get(group).copied().unwrap_or(0);
         let to_write = self.reserved.iter().map(|(id, size)| size.saturating_sub(written(id)));
         let fits = if self.reserved.is_empty() {
             // New data is refused long before this is close, so the draft needs no margin.
@@ -197,7 +197,7 @@ impl LedgerState {
             needed + to_write.sum::<u64>() + free.reserve <= free.bytes
                 && needed + self.reserved.values().sum::<u64>() <= self.shared_bytes
         };
-        self.reserved.extend(fits.then_some((partition, needed)));
+        self.reserved.extend(fits.then_some((group, needed)));
         fits
     }
 

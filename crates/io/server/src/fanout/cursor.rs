@@ -30,7 +30,7 @@ pub struct ReadCursor {
     pub stream: StreamId,
     pub partition: StreamPartition,
     /// The Raft partition whose log holds this stream partition.
-    pub raft_partition: PartitionId,
+    pub cluster_partition: PartitionId,
     /// Where the next page starts. After the first page, this is always an offset.
     pub at: Start,
 }
@@ -38,12 +38,12 @@ pub struct ReadCursor {
 impl ReadCursor {
     pub fn new(map: &ClusterMap, name: &Name, from: ReadPosition) -> Result<Self, Invalid> {
         let (stream, ReadPosition { partition, start }) = (map.catalog.stream(name)?, from);
-        let raft_partition = map.catalog.raft_partition(stream, partition)?;
-        Ok(Self { name: name.clone(), stream: stream.id, partition, raft_partition, at: start })
+        let cluster_partition = map.catalog.cluster_partition(stream, partition)?;
+        Ok(Self { name: name.clone(), stream: stream.id, partition, cluster_partition, at: start })
     }
 
     pub fn log(&self) -> EventLogId {
-        EventLogId { stream: self.stream, partition: self.raft_partition }
+        EventLogId { stream: self.stream, partition: self.cluster_partition }
     }
 
     pub fn position(&self) -> ReadPosition {
@@ -66,11 +66,11 @@ impl ReadCursor {
         if self.may_miss_deletion(node, first) {
             return None;
         }
-        let start = || node.events.retained_offsets(self.stream, self.raft_partition).start;
+        let start = || node.events.retained_offsets(self.stream, self.cluster_partition).start;
         let page = tail_cache.page(first, node.events.truncations(), start, |first| {
             let found = node.events.read_from_memory(
                 self.stream,
-                self.raft_partition,
+                self.cluster_partition,
                 first,
                 CACHED_PAGE_BYTES,
             );
@@ -103,7 +103,7 @@ impl ReadCursor {
         fanout: &Fanout,
         max_bytes: usize,
     ) -> Result<Option<Page>, NotAttempted> {
-        let Self { stream, partition, raft_partition, at, .. } = *self;
+        let Self { stream, partition, cluster_partition, at, .. } = *self;
         let (node, mut deadline) = (&fanout.node, None);
         loop {
             let first = match at {
@@ -111,16 +111,17 @@ impl ReadCursor {
                 Start::End => node.readable_end(self.log()),
                 Start::Time(time) => {
                     let (shared, time) =
-                        (node.clone(), node.events.earliest_date(raft_partition, time));
-                    let find =
-                        move || or_missing(shared.events.offset_at(stream, raft_partition, time));
+                        (node.clone(), node.events.earliest_date(cluster_partition, time));
+                    let find = move || {
+                        or_missing(shared.events.offset_at(stream, cluster_partition, time))
+                    };
                     let Ok(offset) = fanout.cold_reader.search(find).await else { return Ok(None) };
                     offset
                 }
             };
             if self.may_miss_deletion(node, first) {
                 let deadline = *deadline.get_or_insert_with(|| Instant::now() + PURGES_TIMEOUT);
-                if node.events.awaits_peers_purges(stream, raft_partition)
+                if node.events.awaits_peers_purges(stream, cluster_partition)
                     && Instant::now() < deadline
                 {
                     sleep(PURGES_POLL).await;
@@ -130,11 +131,11 @@ impl ReadCursor {
                     return Ok(None);
                 }
             }
-            let found = match node.events.read_from_memory(stream, raft_partition, first, max_bytes)
-            {
-                Some(found) => found.map(|fetched| to_page(partition, first, fetched)),
-                None => self.cold_page(fanout, first, max_bytes).await,
-            };
+            let found =
+                match node.events.read_from_memory(stream, cluster_partition, first, max_bytes) {
+                    Some(found) => found.map(|fetched| to_page(partition, first, fetched)),
+                    None => self.cold_page(fanout, first, max_bytes).await,
+                };
             match found {
                 Ok(page) => {
                     self.at = Start::Offset(page.next);
@@ -152,7 +153,7 @@ impl ReadCursor {
 
     fn may_miss_deletion(&self, node: &Node, first: Offset) -> bool {
         self.was_ever_compacted(node)
-            && node.events.may_miss_deletion(self.stream, self.raft_partition, first)
+            && node.events.may_miss_deletion(self.stream, self.cluster_partition, first)
     }
 
     fn was_ever_compacted(&self, node: &Node) -> bool {
@@ -168,15 +169,16 @@ impl ReadCursor {
         max_bytes: usize,
     ) -> EventLookup<Page> {
         let node = &fanout.node;
-        let (Self { stream, partition, raft_partition, .. }, shared) = (self.clone(), node.clone());
+        let (Self { stream, partition, cluster_partition, .. }, shared) =
+            (self.clone(), node.clone());
         let read = move || {
-            let found = or_missing(shared.events.read(stream, raft_partition, first, max_bytes));
+            let found = or_missing(shared.events.read(stream, cluster_partition, first, max_bytes));
             found.map(|fetched| to_page(partition, first, fetched))
         };
         let truncations = node.events.truncations();
         let page = fanout.cold_reader.page((stream, partition), first, truncations, read).await?;
         Ok(Page {
-            end: node.events.end(stream, raft_partition),
+            end: node.events.end(stream, cluster_partition),
             ..page.rest_from(first).within(max_bytes)
         })
     }

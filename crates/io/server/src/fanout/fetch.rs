@@ -53,10 +53,10 @@ impl Fanout {
             ReadCursor::new(map, &fetch.stream, fetch.from)
         };
         let mut cursor = self.forwarder.look_up(LOOK_UP_TIMEOUT, fetch.direct, find).await?;
-        let partition = Some(cursor.raft_partition);
+        let partition = Some(cursor.cluster_partition);
         let unavailable = NotAttempted::Unavailable { partition };
         let is_ready = match fetch.epoch {
-            _ if !node.has_replica(&node.view.map(), node.group_of(cursor.raft_partition)) => {
+            _ if !node.has_replica(&node.view.map(), node.group_of(cursor.cluster_partition)) => {
                 Err(NotAttempted::NotLeader { partition, leader: None })
             }
             None => self.catch_up(&cursor).await.map(drop),
@@ -66,7 +66,7 @@ impl Fanout {
                 let (partition, batches) = (cursor.partition, Bytes::new());
                 return Ok(Page { partition, first: start, next: start, end, batches });
             }
-            Some(epoch) if !node.events.may_serve(cursor.raft_partition, epoch) => {
+            Some(epoch) if !node.events.may_serve(cursor.cluster_partition, epoch) => {
                 return Err(unavailable);
             }
             Some(_) => Ok(()),
@@ -81,11 +81,11 @@ impl Fanout {
         }
         // During a move, only the replicas that are leaving may have the old events. They are out of
         // date, so a client cannot ask them itself.
-        let group = node.group_of(cursor.raft_partition);
+        let group = node.group_of(cursor.cluster_partition);
         let is_moving = node.view.map().placement(group).is_some_and(|it| !it.leaving.is_empty());
         let may_ask_peers = !fetch.direct || (is_moving && fetch.epoch.is_none());
         let deadline = Instant::now() + fetch.wait;
-        let watcher = self.notifier.watch(cursor.stream, vec![cursor.raft_partition]);
+        let watcher = self.notifier.watch(cursor.stream, vec![cursor.cluster_partition]);
         loop {
             watcher.take_mark(0);
             // Only a peer names an epoch.

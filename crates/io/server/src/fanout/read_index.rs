@@ -47,7 +47,7 @@ impl Fanout {
             let epoch = epoch_of_term(term);
             self.remember_end(cursor, epoch, end);
             let retained =
-                || self.node.events.retained_offsets(cursor.stream, cursor.raft_partition);
+                || self.node.events.retained_offsets(cursor.stream, cursor.cluster_partition);
             while !self.has_reached(cursor, epoch, end) || retained().start < start {
                 sleep(POLL_PERIOD).await;
             }
@@ -55,7 +55,7 @@ impl Fanout {
             Some(self.node.end_of_transactions(cursor.log()).map_or(end, |it| it.max(end)))
         };
         let end = timeout(CATCH_UP_TIMEOUT, catch_up).await.ok().flatten();
-        end.ok_or(NotAttempted::Unavailable { partition: Some(cursor.raft_partition) })
+        end.ok_or(NotAttempted::Unavailable { partition: Some(cursor.cluster_partition) })
     }
 
     /// Asks the leader before which offset the events have been deleted on request.
@@ -67,9 +67,10 @@ impl Fanout {
     /// Whether the replica knows a leader, and has caught up before in that leader's epoch.
     pub fn has_caught_up(&self, cursor: &ReadCursor) -> bool {
         let Some(epoch) = self.epoch(cursor) else { return false };
-        let told = self.leader_ends.0.read().get(&(cursor.stream, cursor.raft_partition)).copied();
+        let told =
+            self.leader_ends.0.read().get(&(cursor.stream, cursor.cluster_partition)).copied();
         told.is_some_and(|(then, end)| then == epoch && self.has_reached(cursor, epoch, end))
-            && !self.is_leaving(cursor.raft_partition)
+            && !self.is_leaving(cursor.cluster_partition)
     }
 
     /// Whether the replica is a follower that is moving away. It gets no more entries once it is out
@@ -117,7 +118,7 @@ impl Fanout {
     }
 
     fn leader_and_term(&self, cursor: &ReadCursor) -> Option<(NodeId, Term)> {
-        let leadership = self.node.view.leadership(self.node.group_of(cursor.raft_partition))?;
+        let leadership = self.node.view.leadership(self.node.group_of(cursor.cluster_partition))?;
         Some((leadership.leader?, leadership.term))
     }
 
@@ -127,12 +128,13 @@ impl Fanout {
 
     fn has_reached(&self, cursor: &ReadCursor, epoch: u64, end: Offset) -> bool {
         let events = &self.node.events;
-        epoch_of_term(Term(events.first_term(cursor.raft_partition))) == epoch
+        epoch_of_term(Term(events.first_term(cursor.cluster_partition))) == epoch
             && self.node.readable_end(cursor.log()) >= end
     }
 
     fn remember_end(&self, cursor: &ReadCursor, epoch: u64, end: Offset) {
-        let (mut ends, key) = (self.leader_ends.0.write(), (cursor.stream, cursor.raft_partition));
+        let (mut ends, key) =
+            (self.leader_ends.0.write(), (cursor.stream, cursor.cluster_partition));
         if ends.get(&key).is_some_and(|&(then, _)| then == epoch) {
             return;
         }

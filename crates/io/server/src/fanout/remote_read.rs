@@ -41,7 +41,7 @@ impl Fanout {
             return Ok(self.node.readable_part(cursor.log(), page));
         }
         let Range { start: first, end } =
-            self.node.events.retained_offsets(cursor.stream, cursor.raft_partition);
+            self.node.events.retained_offsets(cursor.stream, cursor.cluster_partition);
         let page = match cursor.at {
             Start::Offset(asked) if asked < first => {
                 let page = timeout(EXPIRED_TIMEOUT, self.read_expired(cursor, asked, max_bytes));
@@ -86,7 +86,7 @@ impl Fanout {
         let fetch = self.fetch_for_peer(cursor, max_bytes);
         // An empty page may only mean that the peer lags. It counts only as the result of a search
         // by time, from a peer that has at least our events.
-        let end = self.node.events.end(cursor.stream, cursor.raft_partition);
+        let end = self.node.events.end(cursor.stream, cursor.cluster_partition);
         let is_useful = |page: &Page| {
             let is_answer =
                 !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end);
@@ -117,19 +117,19 @@ impl Fanout {
         Fetch {
             stream_id: Some(cursor.stream),
             max_bytes: max_bytes as u32,
-            epoch: Some(self.node.events.first_term(cursor.raft_partition)),
+            epoch: Some(self.node.events.first_term(cursor.cluster_partition)),
             ..Fetch::new(cursor.name.clone(), cursor.partition, cursor.at)
         }
     }
 
     fn admits(&self, cursor: &ReadCursor, page: &Page) -> bool {
-        self.node.events.admits(cursor.stream, cursor.raft_partition, &page.batches)
+        self.node.events.admits(cursor.stream, cursor.cluster_partition, &page.batches)
     }
 
     /// The partition's other replicas, in the order in which to ask them: unresponsive peers last,
     /// and followers before the leader, which has other work.
     fn peers_to_ask(&self, cursor: &ReadCursor) -> Vec<NodeId> {
-        let (map, group) = (self.node.view.map(), self.node.group_of(cursor.raft_partition));
+        let (map, group) = (self.node.view.map(), self.node.group_of(cursor.cluster_partition));
         let holders = map.placement(group).into_iter().flat_map(|placement| placement.holders());
         let mut peers: Vec<_> = holders.filter(|&peer| peer != self.node.id).collect();
         let (leader, mut unresponsive_peers) =

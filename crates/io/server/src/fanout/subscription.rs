@@ -90,7 +90,7 @@ impl LocalSubscription {
         to_relay: UnboundedSender<Vec<ReadPosition>>,
     ) -> Self {
         let watcher =
-            fanout.notifier.watch(stream, cursors.iter().map(|it| it.raft_partition).collect());
+            fanout.notifier.watch(stream, cursors.iter().map(|it| it.cluster_partition).collect());
         let subscribe = |cursor| {
             let stats = ReaderStats::default();
             Some(SubscribedPartition { cursor, stats, is_in_hole: false, is_catching_up: true })
@@ -195,7 +195,7 @@ impl LocalSubscription {
             }
             Err(mut why) => {
                 // A reader that takes us for the leader would otherwise come back for ever.
-                let (node, partition) = (&self.fanout.node, subscribed.cursor.raft_partition);
+                let (node, partition) = (&self.fanout.node, subscribed.cursor.cluster_partition);
                 let leader = node.view.leader(node.group_of(partition));
                 if self.role == TailRole::Leader && leader != Some(node.id) {
                     why = NotAttempted::NotLeader { partition: Some(partition), leader };
@@ -230,13 +230,13 @@ impl LocalSubscription {
         let refusal = dropped.map(Into::into).or(site_refusal);
         for slot in &mut self.partitions {
             let Some(SubscribedPartition { cursor, .. }) = slot else { continue };
-            let leader = node.view.leader(node.group_of(cursor.raft_partition));
-            let has_left = !node.has_replica(&map, node.group_of(cursor.raft_partition))
-                || self.fanout.is_leaving(cursor.raft_partition);
+            let leader = node.view.leader(node.group_of(cursor.cluster_partition));
+            let has_left = !node.has_replica(&map, node.group_of(cursor.cluster_partition))
+                || self.fanout.is_leaving(cursor.cluster_partition);
             let why = match refusal.clone() {
                 Some(refusal) => refusal,
                 None if has_left || (self.role == TailRole::Leader && leader != Some(node.id)) => {
-                    NotAttempted::NotLeader { partition: Some(cursor.raft_partition), leader }
+                    NotAttempted::NotLeader { partition: Some(cursor.cluster_partition), leader }
                 }
                 None => continue,
             };
@@ -250,16 +250,16 @@ impl LocalSubscription {
         let (node, now) = (&self.fanout.node, self.fanout.node.view.now());
         for (nth, slot) in self.partitions.iter_mut().enumerate() {
             let Some(SubscribedPartition { cursor, stats, .. }) = slot else { continue };
-            let (partition, raft_partition) = (cursor.partition, cursor.raft_partition);
+            let (partition, cluster_partition) = (cursor.partition, cursor.cluster_partition);
             let readers = || if self.stays_on_leader { 0 } else { self.watcher.watcher_count(nth) };
-            let leader = || node.view.leader(node.group_of(raft_partition));
+            let leader = || node.view.leader(node.group_of(cluster_partition));
             stops.push(match self.role {
                 TailRole::Leader
                     if stats.should_redirect(readers, || {
-                        node.hot_partitions.contains(raft_partition)
+                        node.hot_partitions.contains(cluster_partition)
                     }) =>
                 {
-                    let Some(follower) = self.fanout.next_follower(raft_partition) else {
+                    let Some(follower) = self.fanout.next_follower(cluster_partition) else {
                         continue;
                     };
                     PartitionStop { partition, reason: BUSY, preferred_follower: Some(follower) }
@@ -273,7 +273,7 @@ impl LocalSubscription {
                         || (stats.should_leave_slow_node() && node.view.is_slow(node.id)) =>
                 {
                     let why = NotAttempted::NotLeader {
-                        partition: Some(raft_partition),
+                        partition: Some(cluster_partition),
                         leader: leader(),
                     };
                     PartitionStop::new(partition, why)

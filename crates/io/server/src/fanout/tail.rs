@@ -73,7 +73,7 @@ impl Fanout {
                     if direct
                         || self
                             .node
-                            .has_replica(&map, self.node.group_of(cursor.raft_partition)) =>
+                            .has_replica(&map, self.node.group_of(cursor.cluster_partition)) =>
                 {
                     cursors.push(cursor);
                 }
@@ -174,7 +174,7 @@ pub fn doubt_own_map(pushes: Pushes) -> Pushes {
 fn relay_connections(map: &ClusterMap, name: &Name, from: &[ReadPosition]) -> usize {
     let cursors = from.iter().filter_map(|&position| ReadCursor::new(map, name, position).ok());
     let placements =
-        cursors.filter_map(|cursor| map.placement(map.group_of(cursor.raft_partition)));
+        cursors.filter_map(|cursor| map.placement(map.group_of(cursor.cluster_partition)));
     let nodes: BTreeSet<_> = placements.flat_map(|placement| placement.holders()).collect();
     2 * nodes.len().min(from.len())
 }

@@ -19,7 +19,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 impl Fanout {
     /// Returns the page at the cursor, or `None` unless the tier has it and answers in time.
     pub async fn tier_page(&self, cursor: &ReadCursor, max_bytes: usize) -> Option<Page> {
-        let (events, stream, partition) = (&self.node.events, cursor.stream, cursor.raft_partition);
+        let (events, stream, partition) =
+            (&self.node.events, cursor.stream, cursor.cluster_partition);
         let (tier, log) = self.tier_log(stream, partition)?;
         let retained = || events.retained_offsets(stream, partition);
         let first = match cursor.at {
@@ -74,7 +75,8 @@ impl Fanout {
     /// The error for a page that could not be read. Events in the tier are not missing, even while the
     /// store is away.
     pub fn unreadable(&self, cursor: &ReadCursor) -> NotAttempted {
-        let (events, stream, partition) = (&self.node.events, cursor.stream, cursor.raft_partition);
+        let (events, stream, partition) =
+            (&self.node.events, cursor.stream, cursor.cluster_partition);
         let is_in_tier = match cursor.at {
             Start::Offset(offset) => events.with_objects(stream, partition, |it| {
                 it.readable_from(offset).next().is_some() && !it.is_damaged(offset)

@@ -138,8 +138,8 @@ impl Node {
         }
     }
 
-    pub fn set_worker(&self, partition: RaftGroupId, worker: WorkerId) {
-        self.workers[partition.0 as usize].store(worker.0 as u16, Relaxed);
+    pub fn set_worker(&self, group: RaftGroupId, worker: WorkerId) {
+        self.workers[group.0 as usize].store(worker.0 as u16, Relaxed);
     }
 
     /// Takes an operator's word that the disk has forgotten nothing, unless it may be a copy whose

@@ -85,12 +85,12 @@ impl WorkerDriver {
         {
             halt(Error::SavedMap(cause));
         }
-        let ours = |&partition: &RaftGroupId| node.worker_of(partition.into()) == id;
-        for partition in node.checkpoints.partitions().into_iter().filter(ours) {
-            let blocks = node.checkpoints.load(partition).unwrap_or_else(|error| halt(error));
+        let ours = |&group: &RaftGroupId| node.worker_of(group.into()) == id;
+        for group in node.checkpoints.groups().into_iter().filter(ours) {
+            let blocks = node.checkpoints.load(group).unwrap_or_else(|error| halt(error));
             let blocks = blocks.map(|block| block.unwrap_or_else(|error| halt(error)));
-            if let Err(cause) = self.worker.load(partition, blocks, &mut self.effects) {
-                halt(Error::Checkpoint { partition, cause });
+            if let Err(cause) = self.worker.load(group, blocks, &mut self.effects) {
+                halt(Error::Checkpoint { group, cause });
             }
             self.carry_out_effects(out);
         }
@@ -199,9 +199,9 @@ impl WorkerDriver {
                 node.inbox(to).post_routine(Input::Local(envelope));
             }
             Effect::SendLocal { to, envelope } => node.inbox(to).post([Input::Local(envelope)]),
-            Effect::Migrate { partition, to, migration } => {
-                debug!(%partition, from = self.id.0, to = to.0, "migrated a partition");
-                node.set_worker(partition, to);
+            Effect::Migrate { group: raft_group, to, migration } => {
+                debug!(%raft_group, from = self.id.0, to = to.0, "migrated a partition");
+                node.set_worker(raft_group, to);
                 node.inbox(to).post([Input::MigrateIn(migration)]);
             }
             Effect::Forward { to, input } => node.inbox(to).post([*input]),
@@ -211,7 +211,7 @@ impl WorkerDriver {
             }
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.trim_points.set(self.id, before.0),
-            Effect::LargestPartition { bytes } => {
+            Effect::LargestRaftGroup { bytes } => {
                 self.disks.checkpointer.ledger.set_largest(self.id, bytes);
             }
             Effect::VoteNeedsRoom => self.disks.checkpointer.ledger.log_reserve.note_election(),
@@ -233,8 +233,8 @@ impl WorkerDriver {
                 }
                 halt(error)
             }
-            Effect::Checkpoint { partition, task } => {
-                self.disks.checkpointer.queue(partition, task)
+            Effect::Checkpoint { group: raft_group, task } => {
+                self.disks.checkpointer.queue(raft_group, task)
             }
             Effect::Events(change) => self.change_events(&change, out),
             Effect::Time { now, age, id_time, origin } => {
@@ -261,8 +261,8 @@ impl WorkerDriver {
                 metrics::local(|it| it.elections_won.add((leader == Some(node.id)).into()));
                 node.view.set_leader(Leadership { group, leader, term });
             }
-            Effect::LeaderElsewhere { partition, leader, term } => {
-                let (group, leader) = (partition.into(), Some(leader));
+            Effect::LeaderElsewhere { group: raft_group, leader, term } => {
+                let (group, leader) = (raft_group.into(), Some(leader));
                 node.view.add_leader_update(Leadership { group, leader, term });
             }
             Effect::SlowNodes(nodes) => node.view.set_slow_nodes(nodes),

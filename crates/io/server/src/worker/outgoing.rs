@@ -125,8 +125,8 @@ impl OutputBuffers {
         self.outbox.send();
         self.statuses.drain(..).for_each(|(to, status)| _ = to.send(status));
         self.replies.send(&self.clients);
-        self.published
-            .drain(..)
-            .for_each(|(stream, raft_partition)| self.notifier.notify(stream, raft_partition));
+        self.published.drain(..).for_each(|(stream, cluster_partition)| {
+            self.notifier.notify(stream, cluster_partition)
+        });
     }
 }

@@ -59,8 +59,8 @@ impl FramePosition {
 }
 
 /// The padded header of the file that `start` is in. A salt of zero is left out.
-pub fn encode_header(partition: RaftGroupId, start: FramePosition) -> Vec<u8> {
-    let mut header = postcard::to_stdvec(&(partition, start.file)).expect("numbers serialize");
+pub fn encode_header(group: RaftGroupId, start: FramePosition) -> Vec<u8> {
+    let mut header = postcard::to_stdvec(&(group, start.file)).expect("numbers serialize");
     if start.salt != 0 {
         header.put_u64_le(start.salt);
     }
@@ -71,9 +71,9 @@ pub fn encode_header(partition: RaftGroupId, start: FramePosition) -> Vec<u8> {
 
 /// Returns the partition and the position of the first frame, from a header's verified contents.
 pub fn decode_header(header: &[u8]) -> Option<(RaftGroupId, FramePosition)> {
-    let ((partition, file), mut rest) = postcard::take_from_bytes(header).ok()?;
+    let ((group, file), mut rest) = postcard::take_from_bytes(header).ok()?;
     let salt = rest.try_get_u64_le().unwrap_or(0);
-    Some((partition, FramePosition { file, offset: HEADER_BYTES, salt }))
+    Some((group, FramePosition { file, offset: HEADER_BYTES, salt }))
 }
 
 /// The size of the block's frame, without any padding.

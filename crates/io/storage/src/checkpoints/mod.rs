@@ -75,9 +75,9 @@ impl Checkpoints {
             let header = disk.open(&path).and_then(|file| file.read(0, 512));
             let header = unless_damaged(header)?.unwrap_or_default();
             let header = checksummed::decode(&path, &header)?.and_then(frame::decode_header);
-            match header.filter(|&(partition, _)| path == file_path(partition)) {
-                Some((partition, start)) => {
-                    state.checkpoint_ends.insert(partition, start);
+            match header.filter(|&(group, _)| path == file_path(group)) {
+                Some((group, start)) => {
+                    state.checkpoint_ends.insert(group, start);
                     state.last_file = state.last_file.max(start.file);
                 }
                 None => unless_full(disk.remove(&path))?,
@@ -119,16 +119,13 @@ impl Checkpoints {
     }
 
     /// The partitions that have a file.
-    pub fn partitions(&self) -> Vec<RaftGroupId> {
+    pub fn groups(&self) -> Vec<RaftGroupId> {
         self.state.lock().checkpoint_ends.keys().copied().collect()
     }
 
     /// Durably truncates the file after its last valid checkpoint, and returns its blocks.
-    pub fn load(
-        &self,
-        partition: RaftGroupId,
-    ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
-        let (path, start) = (file_path(partition), self.state.lock().checkpoint_ends[&partition]);
+    pub fn load(&self, group: RaftGroupId) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
+        let (path, start) = (file_path(group), self.state.lock().checkpoint_ends[&group]);
         let file = self.disk.open(&path)?;
         let (last_start, mut end) = last_checkpoint(&*file, start)?;
         // The last checkpoint's sync may have failed. The first was synced before the rename.
@@ -139,8 +136,8 @@ impl Checkpoints {
         file.resize(end.offset)?;
         file.sync()?;
         let mut state = self.state.lock();
-        state.checkpoint_ends.insert(partition, end);
-        state.write_positions.insert(partition, WritePosition { at: end, lead_in: Vec::new() });
+        state.checkpoint_ends.insert(group, end);
+        state.write_positions.insert(group, WritePosition { at: end, lead_in: Vec::new() });
         let mut at = start;
         Ok(std::iter::from_fn(move || {
             let frame = (at != end).then(|| read_valid_frame(&*file, &path, at, end))?;
@@ -156,7 +153,7 @@ impl Checkpoints {
     /// [`Self::remove_draft`].
     pub fn save(
         &self,
-        partition: RaftGroupId,
+        group: RaftGroupId,
         starts_new_file: bool,
         blocks: &[Bytes],
         ends_checkpoint: bool,
@@ -164,18 +161,18 @@ impl Checkpoints {
         let saving = self.saving.read();
         let start = if starts_new_file {
             // A file that is written in one call is too small to be worth a spare.
-            self.create_draft(partition, !ends_checkpoint)?
+            self.create_draft(group, !ends_checkpoint)?
         } else {
-            self.state.lock().write_positions[&partition].clone()
+            self.state.lock().write_positions[&group].clone()
         };
-        let complete = self.state.lock().checkpoint_ends.get(&partition).copied();
+        let complete = self.state.lock().checkpoint_ends.get(&group).copied();
         let is_draft = complete.is_none_or(|end| end.file != start.at.file);
         let first_written = start.at.offset - start.lead_in.len() as u64;
         assert!(
             is_draft || complete.is_some_and(|end| end.offset <= first_written),
             "a complete checkpoint must never be overwritten"
         );
-        let path = if is_draft { draft_path(partition) } else { file_path(partition) };
+        let path = if is_draft { draft_path(group) } else { file_path(group) };
         let (file, sector_bytes) = (self.disk.open_direct(&path)?, self.disk.sector_bytes());
         let end =
             self.writer.lock().write(&*file, sector_bytes, &start, blocks, ends_checkpoint)?;
@@ -190,17 +187,17 @@ impl Checkpoints {
         drop(file);
         // The lock is held across the exchange, so that a reader knows which file it has opened.
         let mut state = self.state.lock();
-        let is_exchanged = ends_draft && self.disk.exchange(&path, &file_path(partition))?;
+        let is_exchanged = ends_draft && self.disk.exchange(&path, &file_path(group))?;
         if ends_checkpoint {
-            state.checkpoint_ends.insert(partition, end.at);
+            state.checkpoint_ends.insert(group, end.at);
         }
-        state.write_positions.insert(partition, end);
-        state.reused.with_slack.extend((ends_draft && is_reused).then_some(partition));
+        state.write_positions.insert(group, end);
+        state.reused.with_slack.extend((ends_draft && is_reused).then_some(group));
         drop((state, saving));
         if ends_draft {
             self.disk.sync_directory(DIRECTORY)?;
         }
-        complete.filter(|_| is_exchanged).map_or(Ok(()), |old| self.retire(partition, old.file))
+        complete.filter(|_| is_exchanged).map_or(Ok(()), |old| self.retire(group, old.file))
     }
 
     /// Reads about `max_bytes` of blocks of complete checkpoints, starting at `from` or at the
@@ -211,18 +208,18 @@ impl Checkpoints {
     /// start rewriting the file from the beginning.
     pub fn read(
         &self,
-        partition: RaftGroupId,
+        group: RaftGroupId,
         from: Option<CheckpointPosition>,
         max_bytes: usize,
     ) -> Result<Option<(Vec<Bytes>, CheckpointPosition)>> {
-        let (path, state) = (file_path(partition), self.state.lock());
-        let Some(&end) = state.checkpoint_ends.get(&partition) else { return Ok(None) };
+        let (path, state) = (file_path(group), self.state.lock());
+        let Some(&end) = state.checkpoint_ends.get(&group) else { return Ok(None) };
         let start = from.map_or(end.start(), |CheckpointPosition { file, offset }| FramePosition {
             file,
             offset,
             ..end
         });
-        if start.file != end.file || state.damaged.get(&partition) == Some(&end.file) {
+        if start.file != end.file || state.damaged.get(&group) == Some(&end.file) {
             return Ok(None);
         }
         let file = self.disk.open(&path);
@@ -239,34 +236,34 @@ impl Checkpoints {
         if read.as_ref().is_err_and(Error::is_damage) {
             let mut state = self.state.lock();
             // A file that has been replaced since we opened it may be overwritten or shortened.
-            if state.checkpoint_ends.get(&partition).is_none_or(|now| now.file != end.file) {
+            if state.checkpoint_ends.get(&group).is_none_or(|now| now.file != end.file) {
                 return Ok(None);
             }
-            state.damaged.insert(partition, end.file);
+            state.damaged.insert(group, end.file);
         }
         read
     }
 
     /// The size of the complete checkpoints in the partition's file.
-    pub fn file_bytes(&self, partition: RaftGroupId) -> u64 {
-        self.state.lock().checkpoint_ends.get(&partition).map_or(0, |end| end.offset)
+    pub fn file_bytes(&self, group: RaftGroupId) -> u64 {
+        self.state.lock().checkpoint_ends.get(&group).map_or(0, |end| end.offset)
     }
 
     /// The size of each draft that is being written.
     pub fn draft_bytes(&self) -> BTreeMap<RaftGroupId, u64> {
         let state = self.state.lock();
-        let drafts = state.write_positions.iter().filter(|&(partition, next)| {
-            state.checkpoint_ends.get(partition).is_none_or(|end| end.file != next.at.file)
+        let drafts = state.write_positions.iter().filter(|&(group, next)| {
+            state.checkpoint_ends.get(group).is_none_or(|end| end.file != next.at.file)
         });
-        drafts.map(|(&partition, next)| (partition, next.at.offset)).collect()
+        drafts.map(|(&group, next)| (group, next.at.offset)).collect()
     }
 
     /// Deletes the partition's draft, if it has one. If it had, the next save must start a new file.
-    pub fn remove_draft(&self, partition: RaftGroupId) -> Result<()> {
-        if self.draft_bytes().contains_key(&partition) {
-            self.state.lock().write_positions.remove(&partition);
+    pub fn remove_draft(&self, group: RaftGroupId) -> Result<()> {
+        if self.draft_bytes().contains_key(&group) {
+            self.state.lock().write_positions.remove(&group);
         }
-        self.remove_unused(&draft_path(partition))
+        self.remove_unused(&draft_path(group))
     }
 
     /// A full file system may refuse even a deletion. The file then stays until the next start, or until
@@ -277,35 +274,35 @@ impl Checkpoints {
 
     /// Durably deletes the partition's file and its draft. If a power cut brought the file back, it
     /// could be taken for that of a later replica.
-    pub fn remove(&self, partition: RaftGroupId) -> Result<()> {
+    pub fn remove(&self, group: RaftGroupId) -> Result<()> {
         let mut state = self.state.lock();
-        state.checkpoint_ends.remove(&partition);
-        state.write_positions.remove(&partition);
+        state.checkpoint_ends.remove(&group);
+        state.write_positions.remove(&group);
         drop(state);
-        [file_path(partition), draft_path(partition)]
+        [file_path(group), draft_path(group)]
             .iter()
             .try_for_each(|path| unless_missing(self.disk.remove_gradually(path)))?;
         self.disk.sync_directory(DIRECTORY)
     }
 
     /// Creates a draft with the next file number. Its first write will begin with its header.
-    fn create_draft(&self, partition: RaftGroupId, may_reuse: bool) -> Result<WritePosition> {
+    fn create_draft(&self, group: RaftGroupId, may_reuse: bool) -> Result<WritePosition> {
         let file = {
             let mut state = self.state.lock();
             state.last_file += 1;
             state.last_file
         };
-        let salt = if may_reuse { self.take_spare(partition)? } else { None };
-        match salt.is_none().then(|| self.disk.create(&draft_path(partition))).transpose() {
+        let salt = if may_reuse { self.take_spare(group)? } else { None };
+        match salt.is_none().then(|| self.disk.create(&draft_path(group))).transpose() {
             // The directory has been deleted. Every file is then written again from memory.
             Err(Error::Missing { .. }) => {
                 self.disk.create_directory(DIRECTORY)?;
-                self.disk.create(&draft_path(partition))?;
+                self.disk.create(&draft_path(group))?;
             }
             created => drop(created?),
         }
         let at = FramePosition { file, offset: HEADER_BYTES, salt: salt.unwrap_or(0) };
-        Ok(WritePosition { at, lead_in: frame::encode_header(partition, at) })
+        Ok(WritePosition { at, lead_in: frame::encode_header(group, at) })
     }
 }
 
@@ -366,10 +363,10 @@ fn read_valid_frame(
     frame.ok_or_else(|| Error::Corrupt { path: path.into(), at: at.offset })
 }
 
-fn file_path(partition: RaftGroupId) -> String {
-    format!("{DIRECTORY}/{:05}.checkpoint", partition.0)
+fn file_path(group: RaftGroupId) -> String {
+    format!("{DIRECTORY}/{:05}.checkpoint", group.0)
 }
 
-fn draft_path(partition: RaftGroupId) -> String {
-    format!("{DIRECTORY}/{:05}.draft", partition.0)
+fn draft_path(group: RaftGroupId) -> String {
+    format!("{DIRECTORY}/{:05}.draft", group.0)
 }

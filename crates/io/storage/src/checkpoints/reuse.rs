@@ -42,39 +42,38 @@ impl Checkpoints {
         for number in spares {
             self.remove_unused(&spare_path(number))?;
         }
-        for partition in with_slack {
+        for group in with_slack {
             let _no_saves = self.saving.write();
             let state = self.state.lock();
-            let Some(&complete) = state.checkpoint_ends.get(&partition) else { continue };
-            let written = state.write_positions.get(&partition).map(|next| next.at);
+            let Some(&complete) = state.checkpoint_ends.get(&group) else { continue };
+            let written = state.write_positions.get(&group).map(|next| next.at);
             let end = written.filter(|at| at.file == complete.file).unwrap_or(complete);
             drop(state);
             let shorten = |file: Box<dyn crate::File>| {
                 file.shorten_gradually(end.offset).and_then(|()| file.sync())
             };
-            unless_damaged(self.disk.open(&file_path(partition)).and_then(shorten))?;
+            unless_damaged(self.disk.open(&file_path(group)).and_then(shorten))?;
         }
         Ok(())
     }
 
     /// Makes a spare the partition's draft, if there is one, and returns the draft's salt.
-    pub(super) fn take_spare(&self, partition: RaftGroupId) -> Result<Option<u64>> {
+    pub(super) fn take_spare(&self, group: RaftGroupId) -> Result<Option<u64>> {
         let mut state = self.state.lock();
         let Some((salt, &number)) = state.reused.salt.zip(state.reused.spares.last()) else {
             return Ok(None);
         };
-        let renamed =
-            unless_damaged(self.disk.rename(&spare_path(number), &draft_path(partition)))?;
+        let renamed = unless_damaged(self.disk.rename(&spare_path(number), &draft_path(group)))?;
         state.reused.spares.pop();
         Ok(renamed.map(|()| salt))
     }
 
     /// Keeps or deletes the replaced file `number`, which now has the name of the partition's draft.
-    pub(super) fn retire(&self, partition: RaftGroupId, number: u64) -> Result<()> {
-        let (path, mut state) = (draft_path(partition), self.state.lock());
+    pub(super) fn retire(&self, group: RaftGroupId, number: u64) -> Result<()> {
+        let (path, mut state) = (draft_path(group), self.state.lock());
         if state.reused.salt.is_some()
             && state.reused.spares.len() < SPARES_MAX
-            && state.damaged.get(&partition) != Some(&number)
+            && state.damaged.get(&group) != Some(&number)
             && self.disk.rename(&path, &spare_path(number)).is_ok()
         {
             state.reused.spares.push(number);

@@ -45,7 +45,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
 fn open(disk: &MemoryDisk) -> Result<(Checkpoints, Vec<Bytes>)> {
     let files = Checkpoints::open(Arc::new(disk.clone()))?;
     files.reuse_files(SALT);
-    let blocks = match files.partitions()[..] {
+    let blocks = match files.groups()[..] {
         [] => Vec::new(),
         _ => files.load(PARTITION)?.collect::<Result<_>>()?,
     };

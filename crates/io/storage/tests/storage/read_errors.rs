@@ -59,7 +59,7 @@ fn a_segment_that_failed_a_read_is_not_used_again() {
 fn a_bad_sector_in_a_checkpoint_is_reported_once_and_leaves_an_earlier_one() {
     let load = |disk: &MemoryDisk| -> (Checkpoints, Vec<Bytes>) {
         let files = Checkpoints::open(Arc::new(disk.clone())).unwrap();
-        let blocks = files.partitions().into_iter().flat_map(|it| files.load(it).unwrap());
+        let blocks = files.groups().into_iter().flat_map(|it| files.load(it).unwrap());
         let blocks = blocks.map(Result::unwrap).collect();
         (files, blocks)
     };

@@ -118,7 +118,7 @@ async fn record_replicas(clients: &Clients, name: &Name, round: u32) -> Result<(
     let statuses = wait::until("all replicas are at one entry", || level_statuses(clients));
     for (node, status) in clients.nodes.iter().zip(statuses.await?) {
         for partition in (0..stream.partitions).map(StreamPartition) {
-            let carrier = map.catalog.raft_partition(stream, partition)?;
+            let carrier = map.catalog.cluster_partition(stream, partition)?;
             let mut replicas = status.replicas.iter();
             let Some(replica) = replicas.find(|it| it.group == map.group_of(carrier)) else {
                 continue;

@@ -158,7 +158,7 @@ impl BrokerBackend for RigHost {
                     Effect::Reply(..) | Effect::CheckLag(_) | Effect::WarnOfNoRoom(_) => {}
                     Effect::RunBatch(tag, batch) => {
                         let response = self.rig.lock().run(Job::for_group_coordinator(
-                            tag.partition,
+                            tag.raft_group,
                             tag.home,
                             &batch,
                         ));
@@ -191,7 +191,7 @@ impl BrokerBackend for RigHost {
     fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset> {
         let rig = self.rig.lock();
         let last =
-            rig.published.get(&(place.stream, place.raft_partition)).and_then(|it| it.last());
+            rig.published.get(&(place.stream, place.cluster_partition)).and_then(|it| it.last());
         Offset(0)..last.map_or(Offset(0), |(end, _)| *end)
     }
 
@@ -227,7 +227,7 @@ impl BrokerBackend for RigHost {
         let first = if let Start::Offset(offset) = from { offset } else { Offset(0) };
         let (end, rig) = (self.retained_offsets(place).end, self.rig.lock());
         let mut all =
-            rig.published.get(&(place.stream, place.raft_partition)).into_iter().flatten();
+            rig.published.get(&(place.stream, place.cluster_partition)).into_iter().flatten();
         let (next, batches) = all.find(|(end, _)| *end > first).cloned().unwrap_or_default();
         Some(Page { partition: place.partition, first, next: next.max(first), end, batches })
     }

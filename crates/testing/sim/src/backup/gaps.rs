@@ -89,7 +89,7 @@ fn publish(world: &mut World, rng: &mut SimRng) -> Judgement<Place> {
     world.recover()?;
     let catalog = &world.cluster.map().catalog;
     let stream = &catalog.streams[STREAM];
-    Ok((stream.id, catalog.raft_partition(stream, partition).expect("it has that partition")))
+    Ok((stream.id, catalog.cluster_partition(stream, partition).expect("it has that partition")))
 }
 
 /// Deletes each replica's segment that has `offset`. Returns what none of them has left.

@@ -183,9 +183,8 @@ impl BackupRun {
             (Some(_), NodeRequest::Steps(steps)) => {
                 let answers = vec![None; steps.len()].into();
                 let pending = Rc::new(PendingSteps { reply_to, answers });
-                for (place, (partition, step)) in steps.into_iter().enumerate() {
-                    self.steps
-                        .insert(world.send_step(host, partition, step), (pending.clone(), place));
+                for (place, (group, step)) in steps.into_iter().enumerate() {
+                    self.steps.insert(world.send_step(host, group, step), (pending.clone(), place));
                 }
                 return;
             }

@@ -81,17 +81,17 @@ impl Cluster {
     }
 
     pub(crate) fn read_file(&mut self, host: HostId, read: ReadFile) -> NodeResponse {
-        let (process, partition, mut is_lost) = (self.running(host), read.group, false);
+        let (process, group, mut is_lost) = (self.running(host), read.group, false);
         let response = read.answer(|from| {
             let from = from.map(|it| CheckpointPosition { file: it.file, offset: it.offset });
-            let read = process.checkpointer.files.read(partition, from, 1);
+            let read = process.checkpointer.files.read(group, from, 1);
             let (blocks, at) = read.inspect_err(|error| is_lost = error.is_damage()).ok()??;
             let next = CheckpointCursor { file: at.file, offset: at.offset };
             Some(SnapshotChunk { blocks, next })
         });
         if is_lost {
-            let worker = process.worker_of(partition.into());
-            self.post(host, worker, Input::CheckpointLost { partition });
+            let worker = process.worker_of(group.into());
+            self.post(host, worker, Input::CheckpointLost { group });
         }
         response
     }

@@ -25,27 +25,27 @@ type Files = (Vec<(RaftGroupId, Vec<Bytes>)>, Option<Vec<u8>>);
 impl Checkpointer {
     /// Does the first task, and returns the chunk that it read, if any.
     fn work(&self, events: &EventStore, map: &ClusterMap) -> Result<Option<SnapshotChunk>, Error> {
-        let Some(&(partition, ref task)) = self.tasks.front() else { return Ok(None) };
+        let Some(&(group, ref task)) = self.tasks.front() else { return Ok(None) };
         match *task {
-            Task::Reserve { .. } => self.files.remove_draft(partition).map(|()| None),
+            Task::Reserve { .. } => self.files.remove_draft(group).map(|()| None),
             Task::Write { fresh, ref blocks, ref end_offsets, .. } => {
                 let mut streams = end_offsets.iter().flat_map(BTreeMap::keys);
                 streams.try_for_each(|log| events.sync(log.stream, log.partition))?;
                 if end_offsets.is_some() {
                     self.files.save_map(map.version, || Worker::encode_map(map))?;
                 }
-                self.files.save(partition, fresh, blocks, end_offsets.is_some()).map(|()| None)
+                self.files.save(group, fresh, blocks, end_offsets.is_some()).map(|()| None)
             }
             Task::Read { from, max_bytes, .. } => {
                 let from = from
                     .map(|CheckpointCursor { file, offset }| CheckpointPosition { file, offset });
-                let read = self.files.read(partition, from, max_bytes)?;
+                let read = self.files.read(group, from, max_bytes)?;
                 Ok(read.map(|(blocks, CheckpointPosition { file, offset })| SnapshotChunk {
                     blocks,
                     next: CheckpointCursor { file, offset },
                 }))
             }
-            Task::Remove => self.files.remove(partition).map(|()| None),
+            Task::Remove => self.files.remove(group).map(|()| None),
         }
     }
 
@@ -68,17 +68,16 @@ impl Cluster {
     pub fn strip_term_histories(&mut self, host: HostId) {
         let (Checkpointer { files, .. }, (loaded, _)) =
             self.open_checkpoints(host).expect("its disk is sound");
-        for (partition, blocks) in loaded {
+        for (group, blocks) in loaded {
             let stripped = blocks.iter().map(|it| kore_partition::without_term_history(it).into());
-            files.save(partition, true, &Vec::from_iter(stripped), true).expect("it has room");
+            files.save(group, true, &Vec::from_iter(stripped), true).expect("it has room");
         }
     }
 
     pub(super) fn open_checkpoints(&mut self, host: HostId) -> Option<(Checkpointer, Files)> {
         let opened = Checkpoints::open(Arc::new(self[host].disk.clone())).and_then(|files| {
-            let load =
-                |partition| Ok((partition, files.load(partition)?.collect::<Result<_, _>>()?));
-            let loaded = files.partitions().into_iter().map(load).collect::<Result<_, Error>>()?;
+            let load = |group| Ok((group, files.load(group)?.collect::<Result<_, _>>()?));
+            let loaded = files.groups().into_iter().map(load).collect::<Result<_, Error>>()?;
             let map = files.load_map()?;
             if self.shape.reuses_files {
                 files.reuse_files(7);
@@ -88,9 +87,9 @@ impl Cluster {
         opened.inspect_err(|error| self.halt(host, error)).ok()
     }
 
-    pub(super) fn queue(&mut self, host: HostId, partition: RaftGroupId, task: Task) {
+    pub(super) fn queue(&mut self, host: HostId, group: RaftGroupId, task: Task) {
         let tasks = &mut self.running(host).checkpointer.tasks;
-        tasks.push_back((partition, task));
+        tasks.push_back((group, task));
         if tasks.len() == 1 {
             self.begin_task(host);
         }
@@ -125,20 +124,16 @@ impl Cluster {
                 return self.halt(host, &error);
             }
         };
-        let (partition, task) = process.checkpointer.tasks.pop_front().expect("one is under way");
+        let (group, task) = process.checkpointer.tasks.pop_front().expect("one is under way");
         let (worker, has_more) =
-            (process.worker_of(partition.into()), !process.checkpointer.tasks.is_empty());
+            (process.worker_of(group.into()), !process.checkpointer.tasks.is_empty());
         let answer = match task {
-            _ if is_refused => Some(Input::CheckpointRefused { partition }),
-            Task::Reserve { .. } | Task::Write { .. } => {
-                Some(Input::CheckpointWritten { partition })
-            }
-            Task::Read { to, from, .. } => {
-                Some(Input::CheckpointRead { partition, to, from, chunk })
-            }
+            _ if is_refused => Some(Input::CheckpointRefused { group }),
+            Task::Reserve { .. } | Task::Write { .. } => Some(Input::CheckpointWritten { group }),
+            Task::Read { to, from, .. } => Some(Input::CheckpointRead { group, to, from, chunk }),
             Task::Remove => None,
         };
-        let lost = is_lost.then_some(Input::CheckpointLost { partition });
+        let lost = is_lost.then_some(Input::CheckpointLost { group });
         lost.into_iter().chain(answer).for_each(|input| self.post(host, worker, input));
         if has_more {
             self.begin_task(host);
@@ -148,11 +143,11 @@ impl Cluster {
     /// Reads every file through, as if on a thread of its own.
     pub(super) fn scrub(&mut self, host: HostId) {
         let files = &self.running(host).checkpointer.files;
-        let mut lost = files.partitions();
-        lost.retain(|&partition| files.read(partition, None, usize::MAX).is_err());
-        for partition in lost {
-            let worker = self.running(host).worker_of(partition.into());
-            self.post(host, worker, Input::CheckpointLost { partition });
+        let mut lost = files.groups();
+        lost.retain(|&group| files.read(group, None, usize::MAX).is_err());
+        for group in lost {
+            let worker = self.running(host).worker_of(group.into());
+            self.post(host, worker, Input::CheckpointLost { group });
         }
     }
 

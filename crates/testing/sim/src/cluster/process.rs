@@ -316,9 +316,9 @@ impl Cluster {
         if let Some(map) = saved_map {
             workers[WorkerId::SYSTEM.0].load_map(&map).expect("the file is verified");
         }
-        for (partition, blocks) in files {
-            let worker = &mut workers[WorkerId::of(partition.into(), config.shards).0];
-            worker.load(partition, blocks.into_iter(), &mut effects).expect("the file is verified");
+        for (group, blocks) in files {
+            let worker = &mut workers[WorkerId::of(group.into(), config.shards).0];
+            worker.load(group, blocks.into_iter(), &mut effects).expect("the file is verified");
         }
         let salvaged = log.salvage();
         let threads = workers.into_iter().map(|mut worker| {
@@ -494,11 +494,11 @@ impl Cluster {
                     self.run_effects(host, worker, sends.collect());
                 }
                 Effect::SendLocal { to, envelope } => self.post(host, to, Input::Local(envelope)),
-                Effect::Migrate { partition, to, migration } => {
+                Effect::Migrate { group: raft_group, to, migration } => {
                     // Sometimes keep the old route, so that the source shard must forward the
                     // partition's inputs.
                     if self.rng.percent(70) {
-                        process.migrated.insert(partition.into(), to);
+                        process.migrated.insert(raft_group.into(), to);
                     }
                     self.post(host, to, Input::MigrateIn(migration));
                 }
@@ -506,7 +506,7 @@ impl Cluster {
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
                 Effect::Trim { before } => process.log.needs[worker.0] = before.0,
-                Effect::LargestPartition { .. }
+                Effect::LargestRaftGroup { .. }
                 | Effect::Unsaved { .. }
                 | Effect::VoteNeedsRoom
                 | Effect::Withhold { .. } => {}
@@ -517,7 +517,9 @@ impl Cluster {
                     self.kill(host);
                     return self.start(host);
                 }
-                Effect::Checkpoint { partition, task } => self.queue(host, partition, task),
+                Effect::Checkpoint { group: raft_group, task } => {
+                    self.queue(host, raft_group, task)
+                }
                 Effect::Events(change) => self.change_events(host, change),
                 Effect::Hot(partition) => self.observations.push_back(Observation::Hot(partition)),
                 Effect::Clocks(status) => process.clocks = status,

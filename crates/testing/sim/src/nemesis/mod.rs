@@ -273,9 +273,9 @@ impl Nemesis {
 
     /// Chooses a victim, which is a leader more often than not.
     fn victim(&mut self, cluster: &Cluster) -> HostId {
-        let partition =
+        let group =
             RaftGroupId(self.rng.within(0..cluster.shape().settings.layout().group_count()));
-        let leader = cluster.leaders(partition.into()).first().copied();
+        let leader = cluster.leaders(group.into()).first().copied();
         let anyone = self.rng.pick(&cluster.hosts().collect::<Vec<_>>());
         leader.filter(|_| self.rng.percent(60)).unwrap_or(anyone)
     }

@@ -104,13 +104,13 @@ impl Nemesis {
     /// Pauses a leader while it is replaced. When it resumes, it hears from everyone but its own
     /// followers.
     pub(super) fn wake_deposed_leader(&mut self, cluster: &mut Cluster) {
-        let partition =
+        let group =
             RaftGroupId(self.rng.within(0..cluster.shape().settings.layout().group_count()));
-        let Some(&host) = cluster.leaders(partition.into()).first() else { return };
+        let Some(&host) = cluster.leaders(group.into()).first() else { return };
         let sleep = self.rng.millis(1000..2000);
         cluster.pause(host);
         self.undo(sleep, move |cluster| cluster.resume(host));
-        self.intercept(cluster, Some((partition.into(), host)), sleep + Duration::from_secs(2));
+        self.intercept(cluster, Some((group.into(), host)), sleep + Duration::from_secs(2));
     }
 
     /// Loses some two-phase commit messages, and every other message to or from the `isolated`

@@ -183,5 +183,5 @@ fn stream_partition(
     partition: StreamPartition,
 ) -> Option<StreamPartitionKey> {
     let stream = history.catalog.streams.get(stream)?;
-    Some((stream.id, history.catalog.raft_partition(stream, partition).ok()?))
+    Some((stream.id, history.catalog.cluster_partition(stream, partition).ok()?))
 }

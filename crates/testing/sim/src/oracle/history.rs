@@ -297,6 +297,6 @@ impl History {
         append: &kore_model::Append,
     ) -> Option<StreamPartitionKey> {
         let stream: &StreamInfo = self.catalog.streams.get(&append.stream)?;
-        Some((stream.id, self.catalog.raft_partition(stream, stream.partition_of(append)).ok()?))
+        Some((stream.id, self.catalog.cluster_partition(stream, stream.partition_of(append)).ok()?))
     }
 }

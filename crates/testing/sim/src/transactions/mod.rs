@@ -123,7 +123,7 @@ impl Transactions {
 
 fn target(catalog: &Catalog, name: &str, partition: StreamPartition) -> StagingTarget {
     let stream = &catalog.streams[name];
-    let at = catalog.raft_partition(stream, partition).expect("it has that many");
+    let at = catalog.cluster_partition(stream, partition).expect("it has that many");
     let mut keys = (0..).map(|it: u32| it.to_string());
     let routing_key = keys.find(|it| catalog.partition_of_key(it.as_bytes()) == at);
     let routing_key = routing_key.expect("there is no end").into();

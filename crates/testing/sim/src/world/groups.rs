@@ -89,7 +89,7 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::RunBatch(tag, batch) => {
-                    let job = Job::for_group_coordinator(tag.partition, tag.home, &batch);
+                    let job = Job::for_group_coordinator(tag.raft_group, tag.home, &batch);
                     let caller = self.cluster.submit(host, job, GROUP_BATCH_TIMEOUT);
                     self.jobs.insert(caller, OpenJob { tag: Some(tag), ..OpenJob::at(host) });
                 }

@@ -90,19 +90,20 @@ impl World {
                 let id = self.history.begin(Request::EndOffset { stream: name.clone(), partition });
                 let end =
                     self.retry_until(id, |response| matches!(response, Response::Offset(_)))?;
-                let raft_partition =
-                    map.catalog.raft_partition(stream, partition).expect("the stream has it");
+                let cluster_partition =
+                    map.catalog.cluster_partition(stream, partition).expect("the stream has it");
                 // The planner may have begun a move since the cluster was at rest, and a newcomer
                 // has nothing yet.
                 let [at_rest, now] =
-                    [&map, self.cluster.map()].map(|it| it.placement_of(raft_partition));
+                    [&map, self.cluster.map()].map(|it| it.placement_of(cluster_partition));
                 let holder = at_rest.replicas.iter().copied().find(|&node| now.is_held_by(node));
                 let holder = holder.unwrap_or(now.replicas[0]);
-                let (_, stored) =
-                    self.cluster.stored(self.cluster.host_of(holder), (stream.id, raft_partition));
+                let (_, stored) = self
+                    .cluster
+                    .stored(self.cluster.host_of(holder), (stream.id, cluster_partition));
                 require!(
                     end == Response::Offset(stored),
-                    "{raft_partition} stores {stored} of {end:?}"
+                    "{cluster_partition} stores {stored} of {end:?}"
                 );
             }
         }

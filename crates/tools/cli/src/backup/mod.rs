@@ -382,7 +382,7 @@ pub fn for_each_group<T: Send, E: Send>(
         let mut results = threads.into_iter().map(|it| it.join().expect("it does not panic"));
         results.try_for_each(|results| results.map(|it| all.extend(it)))
     })?;
-    all.sort_by_key(|(partition, _)| *partition);
+    all.sort_by_key(|(raft_group, _)| *raft_group);
     Ok(all.into_iter().map(|(_, verified)| verified).collect())
 }
 

@@ -78,12 +78,12 @@ impl Recover {
         }
 
         let groups: BTreeSet<_> = plan.rebuilds.into_keys().collect();
-        let partitions = groups.iter().filter_map(|group| group.data_group()).collect();
+        let raft_groups = groups.iter().filter_map(|group| group.data_group()).collect();
         let mut recovery = Recovery {
             client,
             lost,
             groups,
-            partitions,
+            partitions: raft_groups,
             unsettled_elsewhere: None,
             unplanned: None,
             deadline: Instant::now() + self.wait,

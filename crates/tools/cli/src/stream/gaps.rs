@@ -78,7 +78,7 @@ impl List {
         let Self { stream: name, accept, yes } = self;
         let (stream, map) = (client.stream(&name).await?, client.describe().await?);
         let partitions = (0..stream.partitions).map(StreamPartition);
-        let partitions = partitions.map(|it| map.catalog.raft_partition(&stream, it));
+        let partitions = partitions.map(|it| map.catalog.cluster_partition(&stream, it));
         let partitions = partitions.collect::<Result<Vec<_>, _>>()?;
         let mut all = find(client, &map, &partitions).await?;
         all.open.gaps.retain(|gap| gap.stream == name);
@@ -137,7 +137,7 @@ pub async fn find(
         }
         for (name, stream) in &map.catalog.streams {
             let is_here =
-                |&it: &u32| map.catalog.raft_partition(stream, StreamPartition(it)) == Ok(id);
+                |&it: &u32| map.catalog.cluster_partition(stream, StreamPartition(it)) == Ok(id);
             let Some(partition) = (0..stream.partitions).find(is_here) else { continue };
             let gap = |it: Range<Offset>| Gap {
                 stream: name.clone(),
@@ -178,7 +178,7 @@ impl Trim {
     pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
         let Self { stream: name, partition, before, yes } = self;
         let (stream, map) = (client.stream(&name).await?, client.map());
-        let id = map.catalog.raft_partition(&stream, StreamPartition(partition))?;
+        let id = map.catalog.cluster_partition(&stream, StreamPartition(partition))?;
         let end = client.end_offset(name.clone(), StreamPartition(partition)).await?;
         if before > end.0 {
             return Err(Failure::usage(format!("partition {partition} of {name} ends at {end}")));

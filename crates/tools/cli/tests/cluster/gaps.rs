@@ -208,7 +208,7 @@ async fn events_that_return_are_served_and_backed_up_and_a_second_loss_is_report
 
 async fn is_whole_everywhere(kore: &Kore, stream: StreamId) -> bool {
     let (map, mut whole) = (kore.client.map(), 0);
-    let id = map.catalog.raft_partition(&map.catalog.streams[STREAM], StreamPartition(0));
+    let id = map.catalog.cluster_partition(&map.catalog.streams[STREAM], StreamPartition(0));
     for (node, _) in map.nodes() {
         if let Ok(connection) = kore.client.backup_connection(&map, node).await
             && let Ok(answer) =

@@ -34,21 +34,21 @@ struct State {
     acknowledged: Vec<Option<FinalOutcome>>,
     log_ends: BTreeMap<RaftGroupId, (Term, u64)>,
     /// Each partition as it will be restored, with its events.
-    cuts: BTreeMap<RaftGroupId, PartitionCut>,
+    cuts: BTreeMap<RaftGroupId, RaftGroupCut>,
     /// `None` until every partition has been cut.
     is_sound: Option<bool>,
 }
 
 #[derive(Clone, Debug)]
-struct PartitionCut(Arc<Replica>, Vec<Event>);
+struct RaftGroupCut(Arc<Replica>, Vec<Event>);
 
-impl Hash for PartitionCut {
+impl Hash for RaftGroupCut {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.0, &self.1).hash(state);
     }
 }
 
-impl PartialEq for PartitionCut {
+impl PartialEq for RaftGroupCut {
     fn eq(&self, other: &Self) -> bool {
         fingerprint(self) == fingerprint(other)
     }
@@ -64,8 +64,8 @@ enum Action {
 
 impl State {
     fn log_end(&self, id: RaftGroupId) -> (Term, u64) {
-        let Replica { partition, tail, .. } = self.world.cluster.leader(id);
-        (partition.term(), partition.index().0 + tail.len() as u64)
+        let Replica { state, tail, .. } = self.world.cluster.leader(id);
+        (state.term(), state.index().0 + tail.len() as u64)
     }
 
     /// The state after all that the leader has proposed, under the leader of a later term.
@@ -78,7 +78,7 @@ impl State {
                 events.push(event);
             }
         }
-        self.cuts.insert(id, PartitionCut(cluster.leaders[&LeaderId::Leader(id)].clone(), events));
+        self.cuts.insert(id, RaftGroupCut(cluster.leaders[&LeaderId::Leader(id)].clone(), events));
     }
 }
 
@@ -108,7 +108,7 @@ impl BackupModel {
     fn is_restore_sound(&self, state: &State) -> bool {
         let (scenario, mut world) = (&self.scenario, World::new(&self.scenario));
         (world.cluster.now, world.faults) = (state.world.cluster.now, 1);
-        for (&id, PartitionCut(replica, events)) in &state.cuts {
+        for (&id, RaftGroupCut(replica, events)) in &state.cuts {
             world.cluster.leaders.insert(LeaderId::Leader(id), replica.clone());
             world.streams.extend((!events.is_empty()).then(|| (id, events.clone())));
         }

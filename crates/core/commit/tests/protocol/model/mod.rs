@@ -1,6 +1,6 @@
 //! Checks every order in which a few batches can run, with a few faults among them.
 //!
-//! What is checked is the real `Partition` and `TxnLeader`. Messages arrive in any order, and any one
+//! What is checked is the real `RaftGroupState` and `TxnLeader`. Messages arrive in any order, and any one
 //! log commits at any pace while the others keep up. A scenario allows so many faults beyond that,
 //! of any kind. `KORE_EXTRA_FAULTS=1` allows each one more, and takes far longer.
 

@@ -58,7 +58,7 @@ pub fn is_all_or_none(scenario: &Scenario, world: &World) -> bool {
 }
 
 pub fn heal(scenario: &Scenario, world: &mut World) {
-    partitions().for_each(|partition| world.resign_deposed(partition));
+    partitions().for_each(|group| world.resign_deposed(group));
     let took = run_to_completion(scenario, world);
     world.require(Promise::NoWaitsInACycle, world.faults > 0 || took < WITHOUT_TIMEOUTS);
     for (number, batch) in scenario.batches.iter().enumerate() {
@@ -105,7 +105,7 @@ pub fn run_to_completion(scenario: &Scenario, world: &mut World) -> Duration {
         }
         if world.callers.iter().all(|caller| caller.unanswered == 0) {
             let answered = *answered.get_or_insert(elapsed);
-            let mut all_stats = partitions().map(|it| world.cluster.leader(it).partition.stats());
+            let mut all_stats = partitions().map(|it| world.cluster.leader(it).state.stats());
             if all_stats.all(|stats| stats.intents + stats.records == 0) {
                 return answered;
             }
@@ -145,11 +145,11 @@ fn lacks(world: &World, batch: &Batch) -> bool {
     let mut unpublished = batch.events.iter().filter(|it| !is_published(world, &it.event));
     batch.writes.iter().any(|write| get(world, &write.key) == Some(None))
         || unpublished.any(|append| {
-            let partition = RaftGroupId(append.partition.expect("the notation names it").0);
-            let partition = &world.cluster.leader(partition).partition;
-            partition.end_offset(
-                EventLogId { stream: STREAM, partition: partition.id().first_partition() },
-                partition.position(),
+            let group = RaftGroupId(append.partition.expect("the notation names it").0);
+            let state = &world.cluster.leader(group).state;
+            state.end_offset(
+                EventLogId { stream: STREAM, partition: state.id().first_partition() },
+                state.position(),
             ) != LocalRead::Wait
         })
 }
@@ -160,13 +160,13 @@ fn is_published(world: &World, event: &Event) -> bool {
 
 /// `None` if a get that began now would have to wait.
 fn get(world: &World, key: &Key) -> Option<Option<Row>> {
-    let partition = &world
+    let state = &world
         .cluster
         .leader(CATALOG.layout().group_of(CATALOG.partition_of_key(&key.bytes)))
-        .partition;
-    match partition.get(
+        .state;
+    match state.get(
         &RowKey { table: TABLE, bytes: key.bytes.clone() },
-        partition.position(),
+        state.position(),
         Default::default(),
     ) {
         LocalRead::Found(row) => Some(row),

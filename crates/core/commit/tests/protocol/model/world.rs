@@ -101,7 +101,7 @@ impl World {
                 self.remove_from_network(&envelope);
                 self.cluster.deliver(LeaderId::Leader(envelope.to), envelope);
             }
-            Step::Commit(partition) => drop(self.cluster.commit(partition)),
+            Step::Commit(group) => drop(self.cluster.commit(group)),
             Step::Heal => promises::heal(scenario, self),
             Step::Lose(envelope) => self.remove_from_network(&envelope),
             Step::Repeat(envelope) => self.cluster.deliver(LeaderId::Leader(envelope.to), envelope),
@@ -109,9 +109,9 @@ impl World {
                 self.remove_from_network(&envelope);
                 self.cluster.deliver(LeaderId::Deposed(envelope.to), envelope);
             }
-            Step::Elect(partition, kept) => {
-                self.resign_deposed(partition);
-                self.cluster.elect(partition, kept);
+            Step::Elect(group, kept) => {
+                self.resign_deposed(group);
+                self.cluster.elect(group, kept);
             }
             Step::Pause(leader_id, pause) => (0..2).for_each(|_| self.pause(&[leader_id], pause)),
             Step::Retry(batch) => self.submit(scenario, batch, scenario.home(batch), None),
@@ -135,9 +135,9 @@ impl World {
     }
 
     /// Has the partition's deposed leader resign, if it has one.
-    pub fn resign_deposed(&mut self, partition: RaftGroupId) {
-        if self.cluster.leaders.contains_key(&LeaderId::Deposed(partition)) {
-            self.cluster.resign(partition);
+    pub fn resign_deposed(&mut self, group: RaftGroupId) {
+        if self.cluster.leaders.contains_key(&LeaderId::Deposed(group)) {
+            self.cluster.resign(group);
             self.drain_outputs();
         }
     }
@@ -168,8 +168,8 @@ impl World {
         self.broken = self.broken.or((!is_kept).then_some(promise));
     }
 
-    fn uncommitted(&self, partition: RaftGroupId) -> usize {
-        self.cluster.leader(partition).tail.len()
+    fn uncommitted(&self, group: RaftGroupId) -> usize {
+        self.cluster.leader(group).tail.len()
     }
 
     fn remove_from_network(&mut self, envelope: &Envelope) {
@@ -178,15 +178,15 @@ impl World {
     }
 
     fn drain_outputs(&mut self) {
-        for partition in partitions().filter(|&it| Some(it) != self.slow) {
-            while self.cluster.commit(partition).is_some() {}
+        for group in partitions().filter(|&it| Some(it) != self.slow) {
+            while self.cluster.commit(group).is_some() {}
         }
         for output in take(&mut self.cluster.outputs) {
             match output {
                 ClusterOutput::Sent(envelope) => self.send(envelope),
                 ClusterOutput::Replied(batch, response) => self.answer(batch, response),
-                ClusterOutput::Published(partition, offset, event) => {
-                    let stream = self.streams.entry(partition).or_default();
+                ClusterOutput::Published(group, offset, event) => {
+                    let stream = self.streams.entry(group).or_default();
                     let is_next = offset.0 == stream.len() as u64 && !stream.contains(&event);
                     stream.push(event);
                     self.require(Promise::EachEventOnce, is_next);

@@ -4,7 +4,7 @@ use std::fmt;
 
 use kore_commit::Message;
 use kore_model::{AbortReason, FoundState, NotAttempted, Receipt, Response, Row, WriteResult};
-use kore_partition::{Ack, DecideResult, Decision, PartitionCommand, Vote};
+use kore_partition::{Ack, DecideResult, Decision, RaftGroupCommand, Vote};
 
 use crate::cluster::{Cluster, Envelope, partitions};
 
@@ -45,29 +45,29 @@ impl fmt::Display for Envelope {
     }
 }
 
-pub fn command(command: &PartitionCommand) -> String {
+pub fn command(command: &RaftGroupCommand) -> String {
     match command {
-        PartitionCommand::Prepare { attempt, .. }
-        | PartitionCommand::TtlPrepare { attempt, .. }
-        | PartitionCommand::UncheckedPrepare { attempt, .. } => format!("prepare {attempt}"),
-        PartitionCommand::Decide(decide) => format!("decide {}", decide.attempt),
-        PartitionCommand::Complete { attempt, .. } => format!("complete {attempt}"),
-        PartitionCommand::Resolve { attempt, decision, .. }
-        | PartitionCommand::TtlResolve { attempt, decision, .. } => {
+        RaftGroupCommand::Prepare { attempt, .. }
+        | RaftGroupCommand::TtlPrepare { attempt, .. }
+        | RaftGroupCommand::UncheckedPrepare { attempt, .. } => format!("prepare {attempt}"),
+        RaftGroupCommand::Decide(decide) => format!("decide {}", decide.attempt),
+        RaftGroupCommand::Complete { attempt, .. } => format!("complete {attempt}"),
+        RaftGroupCommand::Resolve { attempt, decision, .. }
+        | RaftGroupCommand::TtlResolve { attempt, decision, .. } => {
             format!("{} {attempt}", resolve(decision))
         }
-        PartitionCommand::Forget(attempts) => format!("forget {}", list(attempts)),
-        PartitionCommand::Expire | PartitionCommand::Sweep => "expire".into(),
-        PartitionCommand::Drop(_) => "drop".into(),
-        PartitionCommand::Retime(_) | PartitionCommand::Leap(_) | PartitionCommand::Confirm(_) => {
+        RaftGroupCommand::Forget(attempts) => format!("forget {}", list(attempts)),
+        RaftGroupCommand::Expire | RaftGroupCommand::Sweep => "expire".into(),
+        RaftGroupCommand::Drop(_) => "drop".into(),
+        RaftGroupCommand::Retime(_) | RaftGroupCommand::Leap(_) | RaftGroupCommand::Confirm(_) => {
             "time".into()
         }
-        PartitionCommand::SetReservations(_) => "set reservations".into(),
-        PartitionCommand::Cut(_)
-        | PartitionCommand::RestorePoint(_)
-        | PartitionCommand::Fence(_) => "cut".into(),
-        PartitionCommand::Snapshot(_) => "snapshot".into(),
-        PartitionCommand::Tier(_) => "tier".into(),
+        RaftGroupCommand::SetReservations(_) => "set reservations".into(),
+        RaftGroupCommand::Cut(_)
+        | RaftGroupCommand::RestorePoint(_)
+        | RaftGroupCommand::Fence(_) => "cut".into(),
+        RaftGroupCommand::Snapshot(_) => "snapshot".into(),
+        RaftGroupCommand::Tier(_) => "tier".into(),
     }
 }
 
@@ -94,11 +94,11 @@ pub fn response(response: &Response) -> String {
 
 pub fn stats(cluster: &Cluster) -> String {
     let mut held = Vec::new();
-    for partition in partitions() {
-        let stats = cluster.leader(partition).partition.stats();
+    for group in partitions() {
+        let stats = cluster.leader(group).state.stats();
         let counts = [("intents", stats.intents), ("records", stats.records)];
         let some = counts.into_iter().filter(|(_, count)| *count > 0);
-        held.extend(some.map(|(what, count)| format!("p{partition} {what}={count}")));
+        held.extend(some.map(|(what, count)| format!("p{group} {what}={count}")));
     }
     if held.is_empty() { "nothing is left open".into() } else { list(held) }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use kore_commit::BatchPlan;
 use kore_model::{Batch, GeneratedId, RaftGroupId, RequestId};
-use kore_partition::{Collection, PartitionCommand};
+use kore_partition::{Collection, RaftGroupCommand};
 
 use self::reads::Read;
 use self::step::{LeaderName, Step};
@@ -138,10 +138,10 @@ impl Story {
         Ok(())
     }
 
-    fn generate_id(&self, partition: RaftGroupId) -> RequestId {
+    fn generate_id(&self, group: RaftGroupId) -> RequestId {
         RequestId::Generated(GeneratedId::new(
             self.cluster.time(),
-            partition.first_partition(),
+            group.first_partition(),
             self.batches.len() as u64,
         ))
     }
@@ -168,7 +168,7 @@ impl Story {
     }
 
     fn drop_collection(&mut self, leader: LeaderName, collection: Collection) {
-        self.cluster.propose(leader.partition(), PartitionCommand::Drop(collection));
+        self.cluster.propose(leader.partition(), RaftGroupCommand::Drop(collection));
     }
 
     /// Takes the matching messages out of the network, held or not.
@@ -192,7 +192,7 @@ impl Story {
 
     fn commit_one(&mut self) -> bool {
         let mut able = partitions().filter(|it| !self.stalled.contains(it));
-        able.any(|partition| self.cluster.commit(partition).is_some())
+        able.any(|group| self.cluster.commit(group).is_some())
     }
 
     fn deliver_one(&mut self) -> bool {
@@ -212,9 +212,9 @@ impl Story {
             for leader_id in self.cluster.leaders.keys().copied().collect::<Vec<_>>() {
                 self.cluster.tick(leader_id);
             }
-            for partition in partitions() {
-                if self.cluster.leader(partition).partition.has_expired(self.cluster.time()) {
-                    self.cluster.propose(partition, PartitionCommand::Sweep);
+            for group in partitions() {
+                if self.cluster.leader(group).state.has_expired(self.cluster.time()) {
+                    self.cluster.propose(group, RaftGroupCommand::Sweep);
                 }
             }
             self.drain_outputs();
@@ -234,10 +234,9 @@ impl Story {
                     let name = &self.callers[caller];
                     self.lines.push(format!("{name} {}", format::response(&response)));
                 }
-                ClusterOutput::Published(partition, offset, event) => {
+                ClusterOutput::Published(group, offset, event) => {
                     let value = event.value.unwrap_or_default();
-                    self.lines
-                        .push(format!("p{partition} offset {offset}: {}", value.escape_ascii()));
+                    self.lines.push(format!("p{group} offset {offset}: {}", value.escape_ascii()));
                 }
             }
         }

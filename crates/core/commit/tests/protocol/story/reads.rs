@@ -12,7 +12,7 @@ use crate::notation::{self, Result, STREAM};
 
 pub(super) struct Read {
     word: String,
-    partition: RaftGroupId,
+    group: RaftGroupId,
     /// With none, the stream's end is wanted.
     key: Option<RowKey>,
     began: ApplyPosition,
@@ -20,10 +20,10 @@ pub(super) struct Read {
 
 impl Story {
     pub(super) fn read(&mut self, word: &str) -> Result<()> {
-        let partition = notation::partition_of(word)?;
+        let group = notation::partition_of(word)?;
         let key = (!word.starts_with("end@")).then_some(notation::row_key(word)?);
-        let began = self.cluster.leader(partition).partition.position();
-        if let Some(waiting) = self.serve(Read { word: word.into(), partition, key, began }) {
+        let began = self.cluster.leader(group).state.position();
+        if let Some(waiting) = self.serve(Read { word: word.into(), group, key, began }) {
             self.lines.push(format!("{word} waits"));
             self.reads.push(waiting);
         }
@@ -36,14 +36,14 @@ impl Story {
 
     /// Returns the read if it has to wait.
     fn serve(&mut self, read: Read) -> Option<Read> {
-        let partition = &self.cluster.leader(read.partition).partition;
+        let state = &self.cluster.leader(read.group).state;
         let lookup = match &read.key {
-            Some(key) => partition
+            Some(key) => state
                 .get(key, read.began, ReadTime { now: self.cluster.time(), ..ReadTime::default() })
                 .map(Response::Row),
-            None => partition
+            None => state
                 .end_offset(
-                    EventLogId { stream: STREAM, partition: partition.id().first_partition() },
+                    EventLogId { stream: STREAM, partition: state.id().first_partition() },
                     read.began,
                 )
                 .map(Response::Offset),
@@ -58,7 +58,7 @@ impl Story {
                     read.key.expect("only a get locks"),
                 );
                 let caller = self.caller(read.word.clone());
-                self.cluster.submit(LeaderId::Leader(read.partition), caller, plan, TIMEOUT);
+                self.cluster.submit(LeaderId::Leader(read.group), caller, plan, TIMEOUT);
                 "takes a lock".into()
             }
         };

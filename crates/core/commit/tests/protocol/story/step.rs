@@ -93,8 +93,8 @@ pub struct LeaderName(pub LeaderId);
 
 impl LeaderName {
     pub fn partition(self) -> RaftGroupId {
-        let (LeaderId::Leader(partition) | LeaderId::Deposed(partition)) = self.0;
-        partition
+        let (LeaderId::Leader(group) | LeaderId::Deposed(group)) = self.0;
+        group
     }
 }
 

@@ -22,7 +22,7 @@
 use std::cmp::Ordering;
 
 use kore_model::{LogIndex, NodeId, Term};
-use kore_partition::{EpochStart, Partition, RESTORED_INDEX, first_term, rare};
+use kore_partition::{EpochStart, RESTORED_INDEX, RaftGroupState, first_term, rare};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, StateRole};
 use tracing::warn;
@@ -44,9 +44,9 @@ impl RaftGroup {
 
     /// Records the membership and the term history of a checkpoint that has just been loaded. They
     /// are needed if the log turns out to end before it.
-    pub fn note_loaded_state(&mut self, partition: &Partition) {
-        self.state_membership = postcard::from_bytes(partition.membership()).ok();
-        self.state_history = postcard::from_bytes(partition.term_history()).unwrap_or_default();
+    pub fn note_loaded_state(&mut self, state: &RaftGroupState) {
+        self.state_membership = postcard::from_bytes(state.membership()).ok();
+        self.state_history = postcard::from_bytes(state.term_history()).unwrap_or_default();
     }
 
     /// The term history up to the state's last entry, for its checkpoints. It is `None` if our log

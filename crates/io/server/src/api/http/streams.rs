@@ -159,7 +159,7 @@ pub async fn tail(
     }
     let find = |map: &Arc<ClusterMap>| {
         let stream = *map.catalog.stream(&name)?;
-        map.catalog.raft_partition(&stream, last).map(|_| stream)
+        map.catalog.cluster_partition(&stream, last).map(|_| stream)
     };
     let found = api.forwarder.look_up(LOOK_UP_TIMEOUT, false, find).await?;
     let from = parameters.positions(found.partitions)?;

@@ -84,7 +84,7 @@ async fn stage_many_steps(kore: &Kore, producer: &mut Producer) -> (i32, i64) {
     let group_of = |it| catalog.layout().group_of(it);
     let homes = [catalog.partition_of_key(b"tx"), catalog.partition_of_group(GROUP)].map(group_of);
     let is_away = |&it: &u32| {
-        let holder = catalog.raft_partition(&catalog.streams[STREAM], StreamPartition(it));
+        let holder = catalog.cluster_partition(&catalog.streams[STREAM], StreamPartition(it));
         !homes.contains(&group_of(holder.unwrap()))
     };
     let partition = (0..Kore::PARTITIONS).find(is_away).unwrap() as i32;

@@ -206,7 +206,7 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
 fn producer_row(kore: &Kore, suffix: &str) -> Key {
     let catalog = &kore.client.map().catalog;
     let stream = catalog.stream(&STREAM.into()).unwrap();
-    let partition = catalog.raft_partition(stream, StreamPartition(0)).unwrap();
+    let partition = catalog.cluster_partition(stream, StreamPartition(0)).unwrap();
     let mut routing_keys = (0..).map(|n: u64| n.to_string());
     let routing_key = routing_keys.find(|it| catalog.partition_of_key(it.as_bytes()) == partition);
     let name = format!("{}/{PRODUCER:x}{suffix}", stream.id);

@@ -171,8 +171,8 @@ impl<'a> SampleIndex<'a> {
         let mut freshest = BTreeMap::new();
         let mut behind = BTreeMap::<_, BTreeSet<_>>::new();
         for status in statuses(sample) {
-            for (partition, replica) in partitions_of(status) {
-                let best = freshest.entry(partition).or_insert(replica);
+            for (group, replica) in partitions_of(status) {
+                let best = freshest.entry(group).or_insert(replica);
                 if (!replica.restoring, replica.applied_index)
                     > (!best.restoring, best.applied_index)
                 {
@@ -180,7 +180,7 @@ impl<'a> SampleIndex<'a> {
                 }
                 // The health check ignores a replica that is being moved here, but we show it.
                 if replica.restoring || replica.missing_events > 0 {
-                    behind.entry(status.node).or_default().insert(partition);
+                    behind.entry(status.node).or_default().insert(group);
                 }
             }
         }
@@ -352,10 +352,10 @@ impl<'a> SampleIndex<'a> {
     }
 
     fn undecided(&self) -> Vec<UndecidedRow> {
-        let rows = self.freshest.iter().filter_map(|(&partition, replica)| {
+        let rows = self.freshest.iter().filter_map(|(&group, replica)| {
             let oldest = replica.oldest_intent.filter(|&age| age > UNDECIDED_AGE_MIN)?;
             let oldest_ms = oldest.as_millis() as u64;
-            Some(UndecidedRow { partition, batches: replica.intents, oldest_ms })
+            Some(UndecidedRow { partition: group, batches: replica.intents, oldest_ms })
         });
         let mut rows: Vec<_> = rows.collect();
         rows.sort_by_key(|row| Reverse(row.oldest_ms));
@@ -364,9 +364,9 @@ impl<'a> SampleIndex<'a> {
 
     fn catch_up(&self, status: &NodeStatus) -> Option<CatchUpRow> {
         let behind = self.behind.get(&status.node)?;
-        let late = || partitions_of(status).filter(|(partition, _)| behind.contains(partition));
-        let entries = late().map(|(partition, replica)| {
-            self.freshest[&partition].applied_index.ahead_of(replica.applied_index)
+        let late = || partitions_of(status).filter(|(group, _)| behind.contains(group));
+        let entries = late().map(|(group, replica)| {
+            self.freshest[&group].applied_index.ahead_of(replica.applied_index)
         });
         Some(CatchUpRow {
             node: status.node,

@@ -73,11 +73,11 @@ impl ClusterRates {
         let before: BTreeMap<_, _> =
             old.replicas.iter().map(|it| (it.group, it.requests)).collect();
         for replica in &new.replicas {
-            if let Some((partition, before)) =
+            if let Some((group, before)) =
                 replica.group.data_group().zip(before.get(&replica.group))
             {
                 let requests = replica.requests.saturating_sub(*before) as f64 / seconds;
-                *self.requests.entry(partition).or_default() += requests;
+                *self.requests.entry(group).or_default() += requests;
             }
         }
     }

@@ -34,11 +34,11 @@ use crate::{
 
 /// Coordinates the groups whose rows are on one partition.
 #[derive(Debug)]
-pub struct PartitionCoordinator {
+pub struct RaftGroupCoordinator {
     pub term: Term,
     /// Distinguishes it from this node's other loads of the partition.
     pub incarnation: u64,
-    partition: RaftGroupId,
+    raft_group: RaftGroupId,
     /// The version of the epoch row that it wrote, or `None` while it is loading.
     epoch: Option<Version>,
     /// The operations that arrived while it was loading.
@@ -86,10 +86,10 @@ fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
     0..limits::slots_per_raft_group(map.layout())
 }
 
-impl PartitionCoordinator {
+impl RaftGroupCoordinator {
     /// `home` is the partition of the request that needs it loaded.
     pub fn load(
-        partition: RaftGroupId,
+        raft_group: RaftGroupId,
         home: PartitionId,
         term: Term,
         incarnation: u64,
@@ -98,7 +98,7 @@ impl PartitionCoordinator {
         let coordinator = Self {
             term,
             incarnation,
-            partition,
+            raft_group,
             epoch: None,
             waiting: Vec::new(),
             waiting_bytes: BTreeMap::new(),
@@ -230,7 +230,7 @@ impl PartitionCoordinator {
         response: Response,
         cx: &mut CoordinatorContext,
     ) -> Result<(), Unloaded> {
-        let unavailable = Unloaded(NotAttempted::unavailable(self.partition));
+        let unavailable = Unloaded(NotAttempted::unavailable(self.raft_group));
         match (purpose, response) {
             (BatchPurpose::Load, Response::Final(Ok(receipt))) => self.on_loaded(receipt, cx),
             (BatchPurpose::Load, Response::NotAttempted(reason))
@@ -468,7 +468,7 @@ impl PartitionCoordinator {
         };
         cx.in_flight.begin(bytes);
         let tag = GroupBatchTag {
-            partition: self.partition,
+            raft_group: self.raft_group,
             home,
             incarnation: self.incarnation,
             purpose,

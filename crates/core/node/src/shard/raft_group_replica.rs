@@ -1,9 +1,9 @@
 //! One partition on one node: its Raft group, its state, and its leader state while it leads.
 
 use kore_model::{EventsChange, Instant, LogIndex, NodeId, RaftGroupId};
-use kore_partition::{ApplyOutput, Partition};
+use kore_partition::{ApplyOutput, RaftGroupState};
 
-use super::RecoveredPartition;
+use super::RecoveredRaftGroup;
 use super::applier::Applier;
 use super::backup_log::BackupLog;
 use super::checkpoint_scheduler::CheckpointScheduler;
@@ -25,7 +25,7 @@ use crate::state::LogFill;
 use crate::{Effect, LocalReplicaStatus};
 
 /// This node's replica of one partition.
-pub(super) struct PartitionReplica {
+pub(super) struct RaftGroupReplica {
     pub raft: RaftGroup,
     pub applier: Applier,
     pub checkpoints: CheckpointScheduler,
@@ -57,15 +57,15 @@ pub(super) struct PartitionReplica {
     pub is_ready: bool,
 }
 
-impl PartitionReplica {
+impl RaftGroupReplica {
     pub fn new(
-        RecoveredPartition { mut applier, log, checkpoint, salvage, backup_log, .. }: RecoveredPartition,
+        RecoveredRaftGroup { mut applier, log, checkpoint, salvage, backup_log, .. }: RecoveredRaftGroup,
         cx: &mut Context,
     ) -> Self {
-        let id = applier.partition.id();
+        let id = applier.state.id();
         let saved = checkpoint.map_or(LogIndex(0), |(index, _)| index);
         let mut raft = RaftGroup::new(id.into(), log, saved, cx);
-        raft.note_loaded_state(&applier.partition);
+        raft.note_loaded_state(&applier.state);
         raft.set_salvage(salvage);
         // Damage may have cost us the log that the backlog came from. If that were full, we would
         // take no entry, and no snapshot would come to empty it.
@@ -98,7 +98,7 @@ impl PartitionReplica {
     }
 
     pub fn id(&self) -> RaftGroupId {
-        self.applier.partition.id()
+        self.applier.state.id()
     }
 
     /// Gives a peer's message to Raft. A snapshot or an append that we cannot take yet is dropped,
@@ -152,8 +152,8 @@ impl PartitionReplica {
         self.raft.retry_read_index(cx);
         let raft_has_work = self.raft.tick_fast_election(cx) | self.advance_snapshot_steps(cx);
         self.serve_follower_pages(cx);
-        self.scanner.tick(&mut self.applier.partition, cx);
-        self.tear_reports.tick(&self.applier.partition, cx);
+        self.scanner.tick(&mut self.applier.state, cx);
+        self.tear_reports.tick(&self.applier.state, cx);
         raft_has_work | self.tick_leadership(cx)
     }
 
@@ -196,21 +196,20 @@ impl PartitionReplica {
                 transfer.note_committed(entry.payload.len(), cx);
             }
             let (mut cut, mut snapshot) = (None, None);
-            let observe = |output, partition: &Partition| {
+            let observe = |output, state: &RaftGroupState| {
                 if let ApplyOutput::Cut(id) = output {
                     if entry.index() <= self.recovered_to {
                         return;
                     }
-                    self.checkpoints.hold_cut(id, partition, now);
-                    let ends =
-                        partition.layout().split_offsets(partition.id(), partition.next_offsets());
+                    self.checkpoints.hold_cut(id, state, now);
+                    let ends = state.layout().split_offsets(state.id(), state.next_offsets());
                     cut = Some(ends.map(move |(partition, next_offsets)| {
                         Effect::Events(EventsChange::Cut { id, partition, next_offsets })
                     }));
                 } else if let ApplyOutput::Snapshot(command) = output {
                     snapshot = Some(command);
                 } else if let Some(leader_state) = &mut self.leadership.state {
-                    leader_state.observe(output, partition, now);
+                    leader_state.observe(output, state, now);
                 }
             };
             self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
@@ -223,35 +222,35 @@ impl PartitionReplica {
     }
 
     pub fn status(&self, cx: &Context) -> LocalReplicaStatus {
-        let stats = self.applier.partition.stats();
+        let stats = self.applier.state.stats();
         let now = cx.cluster_time().map(|time| time.earliest);
-        let (mut status, partition) = (self.raft.status(cx), &self.applier.partition);
+        let (mut status, state) = (self.raft.status(cx), &self.applier.state);
         if self.is_state_behind_log() {
-            status.recovery.last_entry = (partition.term(), partition.index());
+            status.recovery.last_entry = (state.term(), state.index());
         }
         status.lacks_memory |= self.oversized_snapshot.is_some_and(|it| it > status.last_index)
             || self.transfer.as_ref().is_some_and(|transfer| transfer.lacks_memory());
         LocalReplicaStatus {
             bytes: stats.bytes as u64,
             keys: stats.keys as u64,
-            table_bytes: partition.table_bytes(),
+            table_bytes: state.table_bytes(),
             request_ids: stats.request_ids as u64,
             intents: stats.intents as u64,
             oldest_intent: now.zip(stats.oldest_intent).map(|(now, since)| now - since),
-            torn_batches: if is_torn(partition, &cx.state.map) {
+            torn_batches: if is_torn(state, &cx.state.map) {
                 stats.torn_batches.max(1) as u64
             } else {
                 0
             },
-            is_fenced: partition.is_fenced() || cx.defers_to_standby(),
+            is_fenced: state.is_fenced() || cx.defers_to_standby(),
             records: stats.records as u64,
             bytes_in_flight: self.bytes_in_flight().unwrap_or(0) as u64,
             requests: self.leadership.requests,
             serving: self.leadership.state.is_some(),
             has_keys_in_doubt: (self.leadership.state.as_ref())
-                .is_some_and(|it| it.has_keys_in_doubt(partition, cx)),
+                .is_some_and(|it| it.has_keys_in_doubt(state, cx)),
             refused_numbers: (self.leadership.state.iter())
-                .flat_map(|it| it.drops.refused_numbers(partition, &cx.state.map))
+                .flat_map(|it| it.drops.refused_numbers(state, &cx.state.map))
                 .collect(),
             ..status
         }
@@ -278,12 +277,15 @@ impl PartitionReplica {
         self.own_file_read = None;
         self.is_writing_empty_checkpoint = !self.is_writing_empty_checkpoint;
         if self.is_writing_empty_checkpoint {
-            let empty =
-                Partition::new(self.id(), cx.state.map.layout(), cx.state.map.settings.id_window);
+            let empty = RaftGroupState::new(
+                self.id(),
+                cx.state.map.layout(),
+                cx.state.map.settings.id_window,
+            );
             let gap = self.raft.divergence().expect("only a replica that has diverged starts over");
             self.applier.start_over(gap, empty);
             self.applier.leave_epoch(cx.effects);
-            self.checkpoints.begin(&mut self.applier.partition, &self.raft, cx);
+            self.checkpoints.begin(&mut self.applier.state, &self.raft, cx);
             return false;
         }
         self.raft.discard_diverged(LogIndex(0), cx);
@@ -305,11 +307,11 @@ mod tests {
     #[test]
     fn a_backlog_that_has_outlived_its_log_holds_no_entry_back() {
         let state = &mut worker_state(WorkerId(1));
-        let mut recovered = RecoveredPartition::empty(RaftGroupId(0), state);
+        let mut recovered = RecoveredRaftGroup::empty(RaftGroupId(0), state);
         let data = vec![0; state.config.backlog_bytes + 1].into();
         let entry = Entry { term: 1, index: 5, data, ..Entry::default() }.into();
         recovered.applier.apply(&entry, &mut Vec::new(), |_, _| {}).unwrap();
         let cx = &mut Context { now: NOW, state, effects: &mut Vec::new() };
-        assert!(!PartitionReplica::new(recovered, cx).is_backlog_full(cx));
+        assert!(!RaftGroupReplica::new(recovered, cx).is_backlog_full(cx));
     }
 }
