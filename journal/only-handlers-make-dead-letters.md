@@ -29,7 +29,7 @@ that met a full stream or a partition with no leader. Now these take the path of
 - *Keep that error, to skip the bisection.* In an outage the calls fail whatever their size, so bisection costs nothing that was to be had. And
   without it, one event whose bank is down holds up the events of all the others.
 - *Keep outages out of the attempt's number.* That is the old guess again. It would cover Kore's outages and no others, and so invite handlers to trust the number.
-- A batch of unknown outcome is a failure too. If it did commit, the next batch is aborted as `OffsetMoved`, which rewinds.
+- A batch of unknown outcome is a failure too. If it did commit, the retry finds that the offset has moved.
 
 ## Showing retries
 
@@ -58,3 +58,12 @@ do not count towards an event's limits, and no library checks sizes. Only a lett
 ## Stored rows
 
 A group's row could end with its crashed calls. They are ignored when it is read, and gone when it is next saved.
+
+## A second reading
+
+**The Rust processor could retry a committed event for ever** (bug 6103). A batch of unknown outcome had committed, and the handler then failed for its effects, as a check of funds does. So no later batch was sent, to be aborted as `OffsetMoved`.
+Each retry now reads the committed offset first, as the other four libraries already did. It keeps the events that it has read ahead unless that offset has moved.
+
+Changing a retention of seven days is a guess, since the map does not say whether somebody chose it. It stays, because it only keeps more, and a flag in the map would still be missing for every older stream.
+
+A group's retries count towards its coordinator's memory, but only once they have come: about 300 bytes for each partition that is failing.

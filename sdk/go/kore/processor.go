@@ -227,7 +227,7 @@ func (p *processor) attempt(ctx context.Context, records []Record) (failure, err
 	case ctx.Err() != nil || isOvertaken(err) || isFatal(err):
 		return nil, err
 	}
-	// If a batch of unknown outcome has committed, the next is aborted as OffsetMoved.
+	// A batch of unknown outcome may have committed, so each retry rereads the offset.
 	return err, nil
 }
 

@@ -145,7 +145,7 @@ export class Processor {
       await this.consumer.commitWith(batch, commits);
     } catch (error) {
       if (isOvertaken(error) || isFatal(error)) throw error;
-      // If a batch of unknown outcome has committed, the next is aborted as `offset_moved`.
+      // A batch of unknown outcome may have committed, so each retry rereads the offset.
       return { error };
     }
     if (declared) this.#warn(`gave up ${where(first, history.attempt)}`, declared);

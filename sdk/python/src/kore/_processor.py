@@ -128,7 +128,7 @@ class Processor:
         except KoreError as error:
             if _is_overtaken(error) or _is_fatal(error):
                 raise
-            # If a batch of unknown outcome has committed, the next is aborted as `OFFSET_MOVED`.
+            # A batch of unknown outcome may have committed, so each retry rereads the offset.
             return error
         if declared is not None:
             self._warn("gave up", records[0], declared)

@@ -13,7 +13,7 @@ use std::fmt;
 use std::time::Duration;
 
 use kore_control::StreamChange;
-use kore_model::group::EventRetry;
+use kore_model::group::{EventRetry, StreamPartitionRef};
 use kore_model::{
     AbortReason, Batch, Invalid, Name, NotAttempted, Offset, Retention, StreamPartition,
 };
@@ -258,6 +258,7 @@ impl Processor {
         let now = Instant::now();
         let due: Vec<_> = self.retries.iter().filter(|it| *it.1 <= now).map(|it| *it.0).collect();
         if !due.is_empty() {
+            self.consumer.pass_committed(&due).await;
             self.retries.retain(|_, at| *at > now);
             self.consumer.resume(due);
         }
@@ -304,7 +305,7 @@ impl Processor {
                 Ok(Tried::Overtaken(error))
             }
             CommitFailure::NotAttempted(why) if is_fatal(why) => Err(error.into()),
-            // If a batch of unknown outcome has committed, the next is aborted as `OffsetMoved`.
+            // A batch of unknown outcome may have committed, so each retry rereads the offset.
             _ => Ok(Tried::Failed(AttemptError::Commit(error))),
         }
     }
@@ -411,6 +412,23 @@ impl Consumer {
         self.owned.rewind_partition(partition, offset);
         self.read_ahead.undeliver(partition, offset);
         self.pause([partition]);
+    }
+
+    /// Moves each of these held partitions to its committed offset, if a batch of unknown outcome has
+    /// moved that. Its retry might never find out: it can fail for the very effects of that batch.
+    async fn pass_committed(&mut self, held: &[StreamPartition]) {
+        let (config, stream) = (&self.config, &self.config.subscription.stream);
+        let named = |&partition| StreamPartitionRef { stream: stream.clone(), partition };
+        let held = held.iter().map(named).collect();
+        // After an error, the next retry asks again.
+        let found = config.client.committed_offsets_of(&config.group, held).await;
+        let mut has_moved = false;
+        for (of, committed) in found.unwrap_or_default() {
+            has_moved |= self.owned.forget_if_behind(of.partition, committed);
+        }
+        if has_moved {
+            self.restart_reading();
+        }
     }
 
     /// Commits the offsets that remain. Compaction has removed their events.

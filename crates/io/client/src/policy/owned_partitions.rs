@@ -224,6 +224,13 @@ impl OwnedPartitions {
         }
     }
 
+    /// Has a paused partition initialized again, if the group has committed more than it knows of.
+    /// Returns whether it did.
+    pub fn forget_if_behind(&mut self, partition: StreamPartition, committed: Offset) -> bool {
+        let owned = self.partitions.get_mut(&partition).filter(|it| it.is_paused);
+        owned.is_some_and(|owned| owned.cursor.take_if(|it| it.committed < committed).is_some())
+    }
+
     /// If a commit was begun and is not known to have succeeded, goes back to the group's committed
     /// offsets. Returns whether it did.
     pub fn rewind(&mut self) -> bool {

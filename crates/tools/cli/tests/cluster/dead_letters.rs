@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::groups::counting;
-use crate::support::{Kore, STREAM, key, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, key, soon, until};
 
 const DEAD: &str = "payments.dead";
 
@@ -260,6 +260,33 @@ async fn only_the_handler_makes_a_dead_letter_and_operators_see_the_retries() {
     }
     until("no retry shows", async || !described().contains("retrying")).await;
     until("the metric has none", async || retrying().await == 0.0).await;
+}
+
+/// The handler fails for its own batch's effects, so no commit shows that the offset has moved.
+#[tokio::test]
+async fn an_event_that_committed_unseen_is_not_retried_for_ever() {
+    let mut kore = Kore::with_dead_letters(1).await;
+    kore.append(0, &["first"]).await;
+    let impatient = kore.stranger().await.with_timeout(Duration::from_secs(2));
+    let member = impatient.consumer("ledger", STREAM).session_timeout(TEST_TIMEOUT);
+    let mut processor = member.join_processor(policy(Duration::ZERO)).await.unwrap();
+    let mut freeze = async |events: &[ConsumerRecord], _: &_| {
+        kore.nodes.freeze(0);
+        Ok(counting(events))
+    };
+    while soon(processor.process(&mut freeze)).await.unwrap().failures.is_empty() {}
+    kore.nodes.thaw(0);
+    until("the batch has committed", async || kore.count().await == 1).await;
+    kore.append(0, &["second"]).await;
+    let pay = async |events: &[ConsumerRecord], _: &_| match text(&events[0].record.event) {
+        "first" => Err(EventError::Retry("the account no longer has the funds".into())),
+        _ => Ok(counting(events)),
+    };
+    until("the next event is paid", async || {
+        processor.process(pay).await.unwrap();
+        kore.count().await == 2
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -167,7 +167,7 @@ final class Processor {
         throw e;
       }
       throwIfFatal(e);
-      // If a batch of unknown outcome has committed, the next is aborted as OFFSET_MOVED.
+      // A batch of unknown outcome may have committed, so each retry rereads the offset.
       return e;
     }
     if (declared != null) {
