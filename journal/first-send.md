@@ -32,3 +32,17 @@ The log has a new `IdLifetime::FirstSent`. Earlier entries replay by their old v
 - A late retry of a name's first use can get the receipt of its second use, if the batches are equal. A late cancel or inspection can even if they differ.
 - An inspection writes nothing. So it neither extends a row nor makes its "too old" outlast a set-back. Only a cancel does.
 - A row that was stored with no first send, undated or by an earlier release, ends `keep` after its commit. A later call that dates it by a fast clock finds it absent for the clock's error. And an undated inspection reports an earlier release's late cancellation as an abort.
+
+## A second reading
+
+Three faults were found, each with a test that failed before its fix.
+
+- **A default time to keep denied a commit** (bug 6100). A batch was kept for 1 s and forgotten. A cancel with its first send and no time got 24 hours, and so "cancelled".
+  The command's `--first-sent` needs `--keep` again, and a cancel over HTTP needs `Idempotency-Keep`. A caller that gives a longer time than its batch had can still be misled: a forgotten row leaves nothing to compare with.
+- **`forget ids` let a fast clock's ID run twice** (bug 6101). The order chose rows by the time that they had left, and refused retries by their time to keep. An ID dated 9 hours ahead and kept for one had 10 left.
+  The order now counts from the newest first send, if that is ahead. Refusing every earlier first send instead would let one fast caller stop a partition's chosen IDs for a day.
+  Two gaps remain: a row that a replay with a longer time had extended, and a fast clock's row that a forward leap has moved since.
+- **A date far in the future stored an abort** (bug 6102), if another partition voted against the batch. The row lasted until that date, and answered the corrected batch. It now gets `id_from_future`.
+
+What held, over HTTP on three nodes: 40 IDs that the previous release stored were replayed, inspected and cancelled after the upgrade. Then 1,136 IDs, kept for 1 to 4 s by clocks from 0.9 s slow to 2 s fast, got 25,000 sends, cancels and inspections
+on both sides of their ends, while nodes were killed or paused for 5 s. The old IDs and 300 of the newest were asked again after a restore to fewer Raft groups. None ran twice, and no answer contradicted the rows.

@@ -100,7 +100,7 @@ paths:
       parameters:
         - { name: Idempotency-Key, in: header, description: The key that the batch was sent with., schema: { type: string } }
         - { name: Idempotency-First-Sent, in: header, description: "The time that the batch was sent with. If that is longer ago than Idempotency-Keep, an ID with no commit is unknown, as too_old.", schema: { type: string, format: date-time } }
-        - { name: Idempotency-Keep, in: header, description: The time to keep that the batch was sent with. A cancel also needs Idempotency-First-Sent., schema: { type: string, default: 24h } }
+        - { name: Idempotency-Keep, in: header, description: The time to keep that the batch was sent with. A key needs it and Idempotency-First-Sent to be cancelled., schema: { type: string } }
         - { name: Kore-Request-Id, in: header, description: Or the ID that a node generated for it., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
       responses:

@@ -713,3 +713,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-6002-consume-deaf-behind-a-slow-pipe](bug-6002-consume-deaf-behind-a-slow-pipe.md) | `group consume` ignored SIGTERM behind a slow pipe. | It yields after each event, and exits 15 s after a signal at the latest. | Fixed. |
 | [bug-6003-ring-ordered-at-the-wrong-time](bug-6003-ring-ordered-at-the-wrong-time.md) | A change of racks left the ring uneven, or reordered it for nothing. | The ring is ordered afresh when that relieves its busiest node. | Fixed. |
 | [bug-6004-start-too-large-for-a-batch](bug-6004-start-too-large-for-a-batch.md) | A group's start could be too large for a batch. | Such a join is refused, and the error names the limit. | Fixed. |
+| [bug-6100-default-keep-denies-a-commit](bug-6100-default-keep-denies-a-commit.md) | A cancel with no time to keep denied a forgotten commit. | A cancel must give the time. | Fixed. |
+| [bug-6101-fast-clock-gives-an-id-up](bug-6101-fast-clock-gives-an-id-up.md) | `forget ids` let a fast clock's short ID run twice. | The order counts from the newest first send. | Fixed. |
+| [bug-6102-future-date-stores-an-abort](bug-6102-future-date-stores-an-abort.md) | A first send far in the future stored an abort until then. | It is refused, whatever the votes. | Fixed. |
+| [bug-6103-committed-event-retried-for-ever](bug-6103-committed-event-retried-for-ever.md) | The Rust processor retried for ever an event that had committed unseen. | Each retry rereads the committed offset. | Fixed. |

@@ -29,6 +29,10 @@ impl FirstSends {
         first_sent + keep < if is_older { now + self.set_back } else { now }
     }
 
+    pub fn newest(&self) -> Timestamp {
+        self.newest
+    }
+
     pub fn has_noted(&self, first_sent: Timestamp) -> bool {
         first_sent <= self.newest
     }

@@ -85,6 +85,7 @@ impl RaftGroupState {
         // Another copy of a late one may have committed, so a vote against it is no outcome.
         let on_abort = |reason: &AbortReason| match sub_batch.id {
             Some(id) if self.is_misdated(&id) => EvalError::Duplicate(Duplicate::TooOld),
+            Some(id) if id.lifetime.is_from_future(self.time()) => Duplicate::FromFuture.into(),
             Some(id) if self.may_be_too_old(&id) => EvalError::InDoubt,
             _ => EvalError::Abort(reason.clone()),
         };

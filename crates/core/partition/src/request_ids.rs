@@ -368,11 +368,13 @@ impl RequestIds {
 
     /// Carries out an operator's order. An ID is still kept for as long as a copy from the call that
     /// stored it may run, since the caller of an undated one could do nothing about that.
-    pub fn forget(&mut self, order: ForgetOrder, now: Timestamp) {
+    pub fn forget(&mut self, order: ForgetOrder, mut now: Timestamp) {
         if order.what == Forget::Ids {
             let over = order.kept_longer_than;
             self.given_up_over = Some(self.given_up_over.unwrap_or(over).min(over));
             self.first_sends.give_up();
+            // An ID with a short time to keep is not taken for given up, so its date must not make it so.
+            now = self.first_sends.newest().clamp(now, now + limits::FIRST_SEND_AHEAD_MAX);
         }
         let after = BucketKey::after(now + order.kept_longer_than).0;
         self.rewrite_chosen(after, |key, until, stored| match order.what {
@@ -658,6 +660,15 @@ mod tests {
         assert_eq!(send(&mut ids, chosen(0, 1000, long), 200_000), Some(Duplicate::TooOld));
         assert_eq!(send(&mut ids, chosen(1, 1000, long / 4), 200_000), None);
         assert_eq!(send(&mut ids, chosen(2, 3000, long), 200_000), None);
+    }
+
+    #[test]
+    fn a_fast_clock_does_not_make_a_short_id_one_to_give_up() {
+        let (mut ids, hour) = (RequestIds::new(KEEP), 360 * KEEP);
+        let ahead = chosen(0, 9 * 3_600_000, hour);
+        assert_eq!(send(&mut ids, ahead, 1000), None);
+        ids.forget(ForgetOrder { what: Forget::Ids, kept_longer_than: 2 * hour }, Timestamp(2000));
+        assert_eq!(send(&mut ids, ahead, 200_000), replay());
     }
 
     #[test]

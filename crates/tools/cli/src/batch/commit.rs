@@ -24,8 +24,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 // The flags that give a write its request ID. A doc comment here would become help text.
 #[derive(clap::Args)]
 pub struct Retry {
-    /// Apply at most once under this ID: one that an earlier attempt printed or, with --first-sent,
-    /// any name of your own
+    /// Apply at most once under this ID: one that an earlier attempt printed or, with --first-sent
+    /// and --keep, any name of your own
     #[arg(long, value_name = "ID", help_heading = "Retries")]
     request_id: Option<String>,
     #[command(flatten)]

@@ -109,8 +109,9 @@ fn no_outcome(id: &RequestId) -> Failure {
         .advise("That is not final: a copy of the batch may still be on its way.")
         .advise("To make it final, use `kore batch cancel`.");
     match id {
-        RequestId::Generated(_) => failure
-            .advise("If this is a name of your own, and not a generated ID, add --first-sent."),
+        RequestId::Generated(_) => failure.advise(
+            "If this is a name of your own, and not a generated ID, add --first-sent and --keep.",
+        ),
         RequestId::Chosen { first_sent: Some(_), .. } => failure,
         RequestId::Chosen { first_sent: None, .. } => failure
             .advise("A batch that committed longer ago than its --keep has no outcome either."),
@@ -124,7 +125,7 @@ fn forgotten(id: &RequestId, window: Duration) -> Failure {
     match id {
         RequestId::Generated(_) => failure
             .advise(format!("A generated ID is remembered for {}.", format_duration(window)))
-            .advise("If this is a name of your own, add --first-sent."),
+            .advise("If this is a name of your own, add --first-sent and --keep."),
         RequestId::Chosen { .. } => failure.advise(
             "By cluster time, its --first-sent is longer ago than its --keep. If it is not, check the clocks.",
         ),

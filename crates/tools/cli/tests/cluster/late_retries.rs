@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use kore_client::{CommitFailure, Inspection};
 use kore_local::{Options, network};
-use kore_model::{Add, Batch, ClockState, Invalid, Outcome, RequestId, UnknownOutcome};
+use kore_model::{Add, Batch, ClockState, Expect, Invalid, Outcome, RequestId, UnknownOutcome};
 use kore_wire::{CallOptions, pb};
 use serde_json::{Value, json};
 
@@ -96,6 +96,13 @@ async fn a_forgotten_id_is_too_old_for_a_retry_a_cancel_and_an_inspection_on_eve
         kore.run(&format!("batch {verb} {flags}"))
             .failed(5, &["may have committed, and will not now"]);
     }
+    // By a default time to keep, the ID would be young, and so be cancelled or run again.
+    let unkept = dated(&kore.http(0), "pay", sent).send("POST", "/v1/batch/cancel", None).await;
+    assert!(unkept.unwrap().json(400).to_string().contains("Idempotency-Keep"));
+    for verb in ["cancel", &format!("--add {TABLE} paid 1 --request-id")] {
+        kore.run(&format!("batch {verb} {}", flags.replace("--keep 1s ", "")))
+            .failed(2, &["--keep"]);
+    }
     let request = pb::BatchRequest { batch: Some(batch.into()), options: None };
     assert!(kore.plain(0).await.batch(request).await.unwrap_err().message().contains("too old"));
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");
@@ -108,7 +115,7 @@ async fn a_late_retry_gets_no_outcome_of_another_batch_and_no_later_abort() {
         dated(&kore.http(node), name, now - age).batch(&add("paid", delta)).await
     };
     send(0, "k", 1, DAY / 2).await.json(200);
-    let cancel = dated(&kore.http(0), "cancelled", now);
+    let cancel = dated(&kore.http(0), "cancelled", now).with("idempotency-keep", "24h");
     cancel.send("POST", "/v1/batch/cancel", None).await.unwrap().json(409);
     for node in 0..3 {
         assert_eq!(send(node, "k", 2, DAY / 2).await.json(422)["reason"], "id_reused");
@@ -125,6 +132,13 @@ async fn a_first_send_far_in_the_future_is_refused_and_hides_no_outcome() {
     let (kore, now) = (Kore::start(1).await, SystemTime::now());
     let error = kore.client.commit(payment("pay", now + 2 * DAY, DAY)).await.unwrap_err();
     assert_eq!(error.failure, CommitFailure::NotAttempted(Invalid::IdFromFuture.into()));
+    // Other partitions vote against these, which must not become the outcome of the name.
+    for name in ["a", "b", "c", "d", "e", "f", "pay"] {
+        let fail = |batch: Batch, n: u32| batch.expect(key(n.to_string()), Expect::Present);
+        let error = kore.client.commit((0..20).fold(payment(name, now + 2 * DAY, DAY), fail)).await;
+        let refusal = CommitFailure::NotAttempted(Invalid::IdFromFuture.into());
+        assert_eq!(error.unwrap_err().failure, refusal);
+    }
     kore.client.commit(payment("pay", now + DAY / 2, DAY)).await.unwrap();
     assert!(kore.client.commit(payment("pay", now + 2 * DAY, DAY)).await.unwrap().is_replay);
     assert_eq!(kore.value(&key("paid")).await.unwrap(), "1");

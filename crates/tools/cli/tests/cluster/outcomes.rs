@@ -167,6 +167,7 @@ async fn a_question_that_fails_never_says_that_the_batch_was_not_attempted() {
     [0, 1].into_iter().for_each(|node| kore.nodes.kill(node));
     let keyed =
         kore.http(2).with("idempotency-key", "pay-1").with("idempotency-first-sent", &now());
+    let keyed = keyed.with("idempotency-keep", "24h");
     let answer = keyed.get("/v1/batch/outcome?timeout=2s").await;
     assert_eq!(answer.json(504)["outcome"], "unknown");
     let answer = keyed.send("POST", "/v1/batch/cancel?timeout=2s", None).await.unwrap();
@@ -175,7 +176,7 @@ async fn a_question_that_fails_never_says_that_the_batch_was_not_attempted() {
 
     kore.nodes.kill(2);
     for verb in ["inspect", "cancel"] {
-        kore.run(&format!("batch {verb} pay-1 --first-sent {}", now()))
+        kore.run(&format!("batch {verb} pay-1 --keep 24h --first-sent {}", now()))
             .failed(5, &["says nothing about the batch"]);
     }
 }

@@ -89,6 +89,12 @@ pub async fn cancel(
     parameters: Result<Query<BatchParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<HttpResponse, HttpError> {
+    // If the batch had less than the default, its forgotten commit would pass for one that never ran.
+    if headers.contains_key("idempotency-key") && !headers.contains_key("idempotency-keep") {
+        let why = "to cancel a key, send its batch's Idempotency-First-Sent and Idempotency-Keep, \
+                   which is `24h` if the batch had none";
+        return Err(malformed(why).unanswered());
+    }
     ask(&gateway, &principal, parameters, &headers, Request::Cancel).await
 }
 

@@ -72,6 +72,7 @@ pub async fn status(http: &Http, route: &str) -> u16 {
     let path = path.replace("{key}", "k").replace("{partition}", "0");
     let now = humantime::format_rfc3339(std::time::SystemTime::now()).to_string();
     let keyed = http.with("idempotency-key", "tried").with("idempotency-first-sent", &now);
+    let keyed = keyed.with("idempotency-keep", "24h");
     let opened = match route {
         "/v1/batch" => keyed.open("POST", "/v1/batch?timeout=55s", Some(&payment("tried"))).await,
         "/v1/batch/outcome" => keyed.open("GET", route, None).await,
