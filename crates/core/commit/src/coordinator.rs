@@ -1,4 +1,4 @@
-//! The batches that one leader coordinates during one term: those whose home is its own partition,
+//! The batches that one leader coordinates during one term: those whose home is its own Raft group,
 //! and those for which it is the remote coordinator of a hot home.
 //!
 //! A caller is told "not attempted" only if its batch's Decide can never commit.
@@ -26,8 +26,8 @@ use crate::{BatchPlan, TxnAction, TxnContext};
 /// the hottest partition that we expect. Beyond either limit, a batch is refused as busy.
 const INFLIGHT_MAX: usize = 8192;
 const BYTES_MAX: usize = 32 << 20;
-/// How long a partition counts as overdue, unless it votes. Stuck batches often reach their deadlines
-/// together, and their successors must not then be taken for sound ones.
+/// How long a Raft group counts as overdue, unless it votes. Stuck batches often reach their
+/// deadlines together, and their successors must not then be taken for sound ones.
 const OVERDUE_MEMORY: Duration = Duration::from_secs(1);
 /// The largest batch. Its entry must fit in one message between nodes, with room to spare.
 pub(crate) const BATCH_BYTES_MAX: usize = 28 << 20;
@@ -56,7 +56,7 @@ pub(crate) struct Coordinator<C> {
     bytes: usize,
     /// What the batches of each of our own partitions count for. Their reads are left out.
     shares: BTreeMap<PartitionId, RaftGroupShare>,
-    /// The partitions whose votes have lately been overdue, and when that was last so.
+    /// The Raft groups whose votes have lately been overdue, and when that was last so.
     overdue_groups: BTreeMap<RaftGroupId, Instant>,
     resends: ResendPacer,
     /// The sessions with hot homes. They last for the whole term, because home relies on their
@@ -124,7 +124,7 @@ impl<C> Coordinator<C> {
         })
     }
 
-    /// Batches for hot homes are left out, or a slow home would hold up this partition's own.
+    /// Batches for hot homes are left out, or a slow home would hold up this Raft group's own.
     pub fn own_batches(&self) -> usize {
         self.batches.len().saturating_sub(self.remote)
     }
@@ -161,7 +161,7 @@ impl<C> Coordinator<C> {
             return cx.reply(submission.caller, BUSY);
         }
         // Rule 12: half the capacity is reserved for batches that can finish. Otherwise another
-        // partition's outage would fill it.
+        // Raft group's outage would fill it.
         if (self.batches.len() >= INFLIGHT_MAX / 2 || self.bytes >= BYTES_MAX / 2)
             && let Some(late) = self.overdue_participant(plan)
         {
@@ -174,7 +174,7 @@ impl<C> Coordinator<C> {
     }
 
     /// Queues a batch for a hot home. Such batches may take only a quarter of the capacity, so that
-    /// they cannot crowd out this partition's own.
+    /// they cannot crowd out this Raft group's own.
     fn submit_remote(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let Submission { plan, .. } = &submission;
         let home = plan.home();

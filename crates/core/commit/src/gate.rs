@@ -30,7 +30,7 @@ const DECIDING_MAX: usize = 2 * WINDOW_TOTAL;
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct DecideGate {
     term: Term,
-    /// The latest session of each coordinator's partition. Its earlier sessions are closed.
+    /// The latest session of each coordinator's Raft group. Its earlier sessions are closed.
     sessions: Unordered<HashMap<RaftGroupId, RemoteSession>>,
     /// The number of Decides that are proposed and not yet applied, over all sessions.
     deciding: usize,
@@ -40,14 +40,14 @@ pub(crate) struct DecideGate {
 #[derive(Clone, Debug, Hash)]
 struct RemoteSession {
     id: SessionId,
-    /// The coordinator's term in its own partition.
+    /// The coordinator's term in its own Raft group.
     term: Term,
     serials: ReplayWindow,
     /// No Decide is admitted for a sequence number below `floor`, or for one in `aborted`.
     floor: u64,
     aborted: BTreeSet<u64>,
     /// The attempts whose Decides are proposed and not yet applied, in order. Some may belong to
-    /// the partition's earlier sessions.
+    /// the Raft group's earlier sessions.
     deciding: VecDeque<Attempt>,
 }
 

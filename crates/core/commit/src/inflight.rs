@@ -22,7 +22,7 @@ use crate::message::ResendTimer;
 use crate::plan::SubBatchMeta;
 use crate::{BatchPlan, Message, TxnAction, TxnContext};
 
-/// How long an attempt may hold locks on some partitions while it waits for another. It doubles
+/// How long an attempt may hold locks on some Raft groups while it waits for another. It doubles
 /// with each timeout, so that a slow cluster still commits.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The number of retries without backoff. Most conflicts are with a batch that is about to finish.
@@ -70,7 +70,7 @@ pub(crate) struct InflightBatch<C> {
     /// A participant that did not vote in time. The next attempt prepares it first, and alone, so
     /// that an outage there locks nothing elsewhere.
     suspect: Option<RaftGroupId>,
-    /// A partition that could not say whether something of the batch has expired.
+    /// A Raft group that could not say whether something of the batch has expired.
     doubtful: Option<RaftGroupId>,
 }
 
@@ -87,7 +87,7 @@ enum Stage {
     Sent { until: Instant },
     /// The Decide was applied, but only queued for home's locks.
     Queued { until: Instant },
-    /// The batch has committed, and waits for the offsets of its events on other partitions.
+    /// The batch has committed, and waits for the offsets of its events on other Raft groups.
     AwaitingOffsets,
 }
 
@@ -143,7 +143,7 @@ impl<C> InflightBatch<C> {
     }
 
     /// Stops counting the batch against its session's window if a vote is overdue, and returns
-    /// whether it just did. Otherwise one partition's outage would stop all the session's batches.
+    /// whether it just did. Otherwise one Raft group's outage would stop all the session's batches.
     pub fn leave_window(&mut self, now: Instant) -> bool {
         self.is_in_window && self.overdue(now).is_some() && take(&mut self.is_in_window)
     }
@@ -182,7 +182,7 @@ impl<C> InflightBatch<C> {
         self.back_off(now)
     }
 
-    /// Begins an attempt. A batch on one partition needs no votes, so its Decide is proposed at
+    /// Begins an attempt. A batch on one Raft group needs no votes, so its Decide is proposed at
     /// once.
     pub fn begin(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         self.attempt = attempt;
@@ -261,8 +261,8 @@ impl<C> InflightBatch<C> {
         for (away, vote) in self.plan.away.iter().zip(&mut self.votes) {
             if matches!(vote, Some(Vote::Conflict)) {
                 let Some(reason) = reason.clone() else { return false };
-                // Rules 4 and 5: the partition of the request ID must still vote. It is asked again,
-                // for the ID alone.
+                // Rules 4 and 5: the Raft group of the request ID must still vote. It is asked
+                // again, for the ID alone.
                 *vote = (!away.has_id).then_some(Vote::No { position: None, reason });
             }
         }
@@ -270,7 +270,7 @@ impl<C> InflightBatch<C> {
     }
 
     fn count_votes(&mut self, cx: &mut TxnContext<C>) -> NextStep {
-        // Rule 4: even after a No, wait for the other votes. The partition of the request ID may
+        // Rule 4: even after a No, wait for the other votes. The Raft group of the request ID may
         // yet report a duplicate, which takes precedence.
         if self.votes.iter().all(Option::is_some) {
             self.suspect = None;
@@ -377,7 +377,7 @@ impl<C> InflightBatch<C> {
         }
     }
 
-    /// Resends the Prepare to those of these partitions that have not voted.
+    /// Resends the Prepare to those of these Raft groups that have not voted.
     pub fn resend_prepares_to(&self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         if let Stage::Voting { .. } = self.stage {
             self.send_prepares_where(|group| moved.contains(&group), false, cx);
@@ -403,7 +403,7 @@ impl<C> InflightBatch<C> {
         if now >= until { self.missing_vote() } else { self.suspect }
     }
 
-    /// Tells the attempt's partitions to drop its intents. If a message is lost, the participant's
+    /// Tells the attempt's Raft groups to drop its intents. If a message is lost, the participant's
     /// Inquire has the same effect.
     pub fn abort_attempt(&self, cx: &mut TxnContext<C>) {
         if matches!(self.stage, Stage::Queued { .. }) {

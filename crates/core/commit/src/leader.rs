@@ -14,7 +14,8 @@ use crate::participant::ParticipantRole;
 use crate::resolver::Resolver;
 use crate::{BatchPlan, HeldReads, Message, ReadBudget, TxnContext};
 
-/// What a partition's leader does for the commit protocol during one term. `C` identifies a caller.
+/// What a Raft group's leader does for the commit protocol during one term. `C` identifies a
+/// caller.
 #[derive(Clone, Debug, Hash)]
 pub struct TxnLeader<C> {
     term: Term,
@@ -46,7 +47,7 @@ impl<C> TxnLeader<C> {
         }
     }
 
-    /// Takes a batch whose home is this partition, or that [it can
+    /// Takes a batch whose home is this Raft group, or that [it can
     /// coordinate](BatchPlan::can_be_coordinated_by) remotely. The caller gets exactly one reply.
     pub fn submit(
         &mut self,
@@ -74,7 +75,7 @@ impl<C> TxnLeader<C> {
         self.participant.held_reads(state)
     }
 
-    /// Whether the batch needs a partition whose votes are overdue.
+    /// Whether the batch needs a Raft group whose votes are overdue.
     pub fn would_be_stuck(&self, plan: &BatchPlan) -> bool {
         self.coordinator.overdue_participant(plan).is_some()
     }
@@ -85,7 +86,7 @@ impl<C> TxnLeader<C> {
         self.coordinator.shed_stuck(room, cx);
     }
 
-    /// About how many of the batches that it is coordinating have this partition as their home.
+    /// About how many of the batches that it is coordinating have this Raft group as their home.
     pub fn batches_in_flight(&self) -> usize {
         self.coordinator.own_batches()
     }
@@ -133,8 +134,8 @@ impl<C> TxnLeader<C> {
             }
             Message::LookUp { attempt, id } => ParticipantRole::look_up(attempt, &id, cx),
             Message::Open { term } => self.gate.open(from, term, cx),
-            // Ignore a session that was opened for an earlier leader of our partition. Our attempts
-            // would get the same IDs as that leader's.
+            // Ignore a session that was opened for an earlier leader of our Raft group. Our
+            // attempts would get the same IDs as that leader's.
             Message::Opened { coordinator_term, .. } if coordinator_term != self.term => {}
             Message::Opened { term, session, window, .. } => {
                 self.coordinator.on_opened(from, term, session, window, cx);
@@ -196,7 +197,7 @@ impl<C> TxnLeader<C> {
         self.participant.tick(cx);
     }
 
-    /// Resends at once what the new leaders of these partitions may have missed. This only saves
+    /// Resends at once what the new leaders of these Raft groups may have missed. This only saves
     /// time: the resend timers would do the same.
     pub fn on_leader_changes(&mut self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         self.coordinator.on_leader_changes(moved, cx);

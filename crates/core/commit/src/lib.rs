@@ -1,6 +1,6 @@
 //! The leader's half of two-phase commit with presumed abort.
 //!
-//! A batch's coordinator is the leader of one of its partitions, the *home*. Home votes last, and
+//! A batch's coordinator is the leader of one of its Raft groups, the *home*. Home votes last, and
 //! one entry in its log decides the batch.
 //!
 //! ```text
@@ -15,7 +15,7 @@
 //! Decide. See `session` and `gate`.
 //!
 //! [`TxnLeader`] is the entry point, and lasts for one term. It keeps nothing that the next leader
-//! needs, because that one starts from the partition's replicated state (`kore_partition`). This
+//! needs, because that one starts from the group's replicated state (`kore_partition`). This
 //! crate knows nothing of nodes or of Raft, except that a command which it proposes may later be
 //! applied.
 //!

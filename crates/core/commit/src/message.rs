@@ -9,7 +9,7 @@ use kore_partition::{
 };
 use serde::{Deserialize, Serialize};
 
-/// A message of the commit protocol, from one partition's leader to another's. Any may be lost,
+/// A message of the commit protocol, from one Raft group's leader to another's. Any may be lost,
 /// delayed or duplicated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
@@ -28,7 +28,7 @@ pub enum Message {
     Ack { attempt: Attempt, ack: Ack },
     /// Asks home for the decision on an old intent. If there is one yet, the answer is a Resolve.
     Inquire { attempt: Attempt, position: ApplyPosition },
-    /// Asks a home for a session. `term` is the remote coordinator's term in its own partition.
+    /// Asks a home for a session. `term` is the remote coordinator's term in its own Raft group.
     Open { term: Term },
     /// The answer to an Open. If there is no session, the coordinator's batches must go to their
     /// home.
@@ -93,7 +93,7 @@ pub enum TxnAction<C> {
     /// Append this to our own log, either in this term or never. One attempt's commands must keep their
     /// order, and so must the Decides of remote coordinators, and those that have no participants.
     Propose(RaftGroupCommand),
-    /// Send this to the leader of a partition, which may be our own. `is_resend` means that an
+    /// Send this to the leader of a Raft group, which may be our own. `is_resend` means that an
     /// earlier message got no answer, so the cached leader may be wrong.
     Send {
         to: RaftGroupId,
@@ -105,7 +105,7 @@ pub enum TxnAction<C> {
         response: Response,
     },
     /// Refuse the batch, because the coordinator is short of capacity and the votes of `late` are
-    /// overdue. The node chooses the reason, since only it can tell whether that partition is down
+    /// overdue. The node chooses the reason, since only it can tell whether that Raft group is down
     /// or busy.
     Refuse {
         caller: C,

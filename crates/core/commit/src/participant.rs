@@ -1,4 +1,4 @@
-//! A leader's role as a participant, in batches whose home is another partition.
+//! A leader's role as a participant, in batches whose home is another Raft group.
 //!
 //! The leader decides nothing itself. It proposes each Prepare and Resolve, and answers with the
 //! result of applying it. So a vote or an acknowledgement always describes replicated state, which
@@ -23,8 +23,9 @@ const INQUIRY_PERIOD: Duration = Duration::from_millis(100);
 /// An Inquire aborts a remote coordinator's attempt if that is undecided. So such an intent waits
 /// this many periods, which is about as long as its coordinator waits for votes.
 const REMOTE_INQUIRY_PERIODS: usize = 5;
-/// When more of those are overdue than this, home is probably overloaded, and every partition has as
-/// many. Each is then asked about only once in [`ROTATION_PERIODS`], so as not to make that worse.
+/// When more of those are overdue than this, home is probably overloaded, and every Raft group has
+/// as many. Each is then asked about only once in [`ROTATION_PERIODS`], so as not to make that
+/// worse.
 const REMOTE_INQUIRIES_FEW: usize = 16;
 const ROTATION_PERIODS: u64 = 5;
 /// With this many conflicts in an inquiry period, a Prepare that would lose one is answered without
@@ -43,7 +44,7 @@ pub(crate) struct ParticipantRole {
     /// The attempts whose Prepare is proposed and not yet applied. A duplicate is dropped, so as
     /// not to add to a slow log.
     preparing: Unordered<HashSet<Attempt>>,
-    /// The same for Resolves, each with the partition that sent it and awaits the acknowledgement.
+    /// The same for Resolves, each with the Raft group that sent it and awaits the acknowledgement.
     resolving: Unordered<HashMap<Attempt, RaftGroupId>>,
     /// What the attempts that have yet to vote are expected to read, and the sum of that.
     expected_reads: Unordered<HashMap<Attempt, ExpectedReads>>,
@@ -51,7 +52,7 @@ pub(crate) struct ParticipantRole {
     /// The attempts whose reads are not small, oldest batch first. Some may have ended.
     large_reads: BTreeSet<(Priority, Attempt)>,
     next_inquiry: Instant,
-    /// The partition's positions at the last few checks, latest first. They tell an intent's age.
+    /// The Raft group's positions at the last few checks, latest first. They tell an intent's age.
     past_positions: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
     /// Selects the remote attempts to ask about next, when there are many.
     rotation: u64,
@@ -168,7 +169,7 @@ impl ParticipantRole {
         self.preparing.remove(&attempt);
         self.conflicts[1] += u32::from(matches!(vote, Some(Vote::Conflict)));
         // The conflict may be with an earlier attempt of the same batch, left by a former leader of
-        // its home or of its coordinator's partition. Ask about such intents now.
+        // its home or of its coordinator's Raft group. Ask about such intents now.
         let has_conflict =
             matches!(vote, Some(Vote::Conflict)) || (vote.is_none() && attempt.is_remote());
         if has_conflict && self.searches < SEARCHES_MAX {
@@ -254,7 +255,7 @@ impl ParticipantRole {
     }
 }
 
-/// Whether the attempt has an intent on the partition, or is about to.
+/// Whether the attempt has an intent on the Raft group, or is about to.
 fn is_here(attempt: Attempt, preparing: &HashSet<Attempt>, state: &RaftGroupState) -> bool {
     state.has_intent(attempt) || preparing.contains(&attempt)
 }

@@ -35,13 +35,13 @@ const FRAMING_BYTES: usize = 32;
 /// must be small.
 const REMOTE_BYTES_MAX: usize = 16 << 10;
 
-/// A valid batch, split into one encoded sub-batch for each of its partitions.
+/// A valid batch, split into one encoded sub-batch for each of its Raft groups.
 #[derive(Clone, Debug, Hash)]
 pub struct BatchPlan {
     sub_batches: Bytes,
     /// Home's sub-batch.
     pub(crate) own: SubBatchMeta,
-    /// The participants' sub-batches, in order of partition.
+    /// The participants' sub-batches, in order of Raft group.
     pub(crate) away: SmallVec<[SubBatchMeta; 2]>,
     pub(crate) id: Option<RequestIdPart>,
     /// If set, the batch does not run. Its caller gets this, unless its ID has an outcome.
@@ -54,7 +54,7 @@ pub struct BatchPlan {
     pub(crate) home_partition: PartitionId,
 }
 
-/// Where one partition's sub-batch is in a plan's buffer, and what it contains.
+/// Where one Raft group's sub-batch is in a plan's buffer, and what it contains.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct SubBatchMeta {
     pub group: RaftGroupId,
@@ -65,7 +65,7 @@ pub(crate) struct SubBatchMeta {
     pub adds: bool,
 }
 
-/// A batch's parts, each with its partition and its number.
+/// A batch's parts, each with its Raft group and its number.
 pub(crate) type Parts<'a> = SmallVec<[(RaftGroupId, (u32, BatchPart<'a>)); 8]>;
 
 /// The stored form of those keys of a batch for which it differs from the given one. See
@@ -236,7 +236,7 @@ impl BatchPlan {
         }
     }
 
-    /// A plan that logs nothing, and asks the partition of this plan's request ID for its outcome.
+    /// A plan that logs nothing, and asks the Raft group of this plan's request ID for its outcome.
     /// If there is none, the caller gets `refusal`. Returns `None` if the plan has no ID.
     pub fn refused(&self, refusal: NotAttempted) -> Option<Self> {
         let id_at = self.away.iter().chain([&self.own]).find(|meta| meta.has_id)?.group;
@@ -281,7 +281,7 @@ impl BatchPlan {
         }
     }
 
-    /// A plan for a group coordinator's own batch, on the [`GroupTable`]s of one partition. It is
+    /// A plan for a group coordinator's own batch, on the [`GroupTable`]s of one Raft group. It is
     /// never resent, so it needs no request ID. It counts as adding nothing, because groups have
     /// their own limits, and must keep working when memory or disk is short.
     pub fn of_groups(home: RaftGroupId, home_partition: PartitionId, batch: &Batch) -> Self {
@@ -329,7 +329,7 @@ impl BatchPlan {
         }
     }
 
-    /// A table or stream that it uses, and whose drop is in this partition's log.
+    /// A table or stream that it uses, and whose drop is in this Raft group's log.
     pub fn first_dropped(&self, state: &RaftGroupState) -> Option<Collection> {
         let mut all = self.away.iter().chain([&self.own]);
         all.find_map(|it| state.dropped_part_of(&self.sub_batch(it)))
@@ -349,7 +349,7 @@ impl BatchPlan {
         self.own.group
     }
 
-    /// Whether the leader of `partition` may be its remote coordinator.
+    /// Whether the leader of `group` may be its remote coordinator.
     pub fn can_be_coordinated_by(&self, group: RaftGroupId) -> bool {
         self.bytes <= REMOTE_BYTES_MAX
             && !self.has_reads
@@ -357,7 +357,7 @@ impl BatchPlan {
             && self.away.iter().all(|away| !away.has_events)
     }
 
-    /// The partitions to which the batch would add a row, an event or a stored outcome.
+    /// The Raft groups to which the batch would add a row, an event or a stored outcome.
     pub fn adds_to(&self) -> impl Iterator<Item = RaftGroupId> {
         self.away.iter().chain([&self.own]).filter(|it| it.adds).map(|it| it.group)
     }
@@ -372,7 +372,7 @@ impl BatchPlan {
         })
     }
 
-    /// The partition that stores the batch's outcome, if it has a request ID.
+    /// The Raft group that stores the batch's outcome, if it has a request ID.
     pub fn id_group(&self) -> Option<RaftGroupId> {
         self.away.iter().chain([&self.own]).find(|it| it.has_id).map(|it| it.group)
     }
@@ -391,7 +391,7 @@ impl BatchPlan {
 }
 
 impl Split {
-    /// Encodes one sub-batch for each partition into `sub_batches`.
+    /// Encodes one sub-batch for each Raft group into `sub_batches`.
     pub fn encode(self, parts: &mut Parts, mut sub_batches: Vec<u8>) -> BatchPlan {
         let Self { home, home_partition, id_at, header, adds, bytes } = self;
         let mut groups = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
@@ -497,7 +497,7 @@ fn is_cleanup(batch: &Batch) -> bool {
         && !batch.conditions.iter().any(returns_value)
 }
 
-/// Resolves the names in the batch's parts, and finds each part's partition.
+/// Resolves the names in the batch's parts, and finds each part's Raft group.
 fn locate_parts<'a>(
     catalog: &Catalog,
     batch: &'a Batch,

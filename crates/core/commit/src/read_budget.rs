@@ -1,11 +1,11 @@
-//! Bounds the values that a group of leaders has read for batches whose homes are elsewhere.
+//! Bounds the values that a set of leaders has read for batches whose homes are elsewhere.
 //!
 //! Every replica of a participant keeps those values until the batch ends, and so does home. But home
 //! cannot know their size in advance, so the participant's leader looks it up before it logs a
 //! Prepare.
 //!
-//! Batches that each get room on some partitions, and none on others, all try again, and could starve.
-//! So the oldest has a reserve.
+//! Batches that each get room on some Raft groups, and none on others, all try again, and could
+//! starve. So the oldest has a reserve.
 
 use std::ops::Add;
 
@@ -16,7 +16,7 @@ use kore_partition::Priority;
 pub(crate) const UNCOUNTED_BYTES: usize = crate::plan::PART_BYTES;
 /// Sub-batches that read no more than this have a reserve, which larger ones cannot take.
 pub(crate) const SMALL_BYTES: usize = 4 << 10;
-/// The most that larger ones may take on one partition.
+/// The most that larger ones may take on one Raft group.
 const PARTITION_BYTES_MAX: usize = 8 << 20;
 
 /// What one leader, or several, have read as participants, or are about to.
@@ -65,7 +65,7 @@ impl ReadBudget {
         self.used.bytes > self.limit
     }
 
-    /// Takes `bytes` for a partition that has `held` already, if there is room.
+    /// Takes `bytes` for a Raft group that has `held` already, if there is room.
     pub(crate) fn take(&mut self, bytes: usize, priority: Priority, held: HeldReads) -> bool {
         let is_large = bytes > SMALL_BYTES;
         let has_room = if is_large {

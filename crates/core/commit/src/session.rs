@@ -1,6 +1,6 @@
 //! A remote coordinator's session with one home. See `journal/hot-home.md`.
 //!
-//! - A session belongs to one term of the home and one term of the coordinator's partition.
+//! - A session belongs to one term of the home and one term of the coordinator's Raft group.
 //! - Each Decide is sent only once. If no result comes, the attempt is in doubt, and only home may
 //!   abort it.
 //! - Home's window limits the batches in flight. The rest wait here, before any Prepare is sent, so
@@ -70,7 +70,7 @@ impl<C> Session<C> {
         self.running == 0 && self.waiting.is_empty()
     }
 
-    /// Queues a batch. `term` is the coordinator's term in its own partition.
+    /// Queues a batch. `term` is the coordinator's term in its own Raft group.
     pub fn enqueue(&mut self, submission: Submission<C>, term: Term, cx: &mut TxnContext<C>) {
         if self.is_idle() {
             self.next_probe = cx.now + 2 * PROBE_PERIOD;

@@ -1,4 +1,4 @@
-//! The chance that two dead nodes of 40 cost one of 512 partitions its majority.
+//! The chance that two dead nodes of 40 cost one of 512 Raft groups its majority.
 
 use std::collections::BTreeSet;
 

@@ -130,7 +130,7 @@ mod tests {
         ClusterMember::new(DiskId(disk), format!("host{host}:1"), "")
     }
 
-    /// The one partition is on nodes 1, 2 and 3, and all five are in the control group.
+    /// Raft group 0 is on nodes 1, 2 and 3, and all five are in the control group.
     fn five_nodes() -> ClusterMap {
         let settings = ClusterSettings { partitions: 1, ..ClusterSettings::default() };
         ClusterMap::bootstrap(ClusterId(1), settings, (1..=5).map(|n| disk_at(n, n)).collect())
@@ -219,7 +219,7 @@ mod tests {
         assert_eq!(map.first(), five_nodes());
     }
 
-    /// The partition is moving from node 1, which is still a voter.
+    /// The Raft group is moving from node 1, which is still a voter.
     #[test]
     fn a_replacement_has_not_taken_over_while_its_predecessor_has_yet_to_leave() {
         let (mut map, new) = (five_nodes(), NodeId(6));

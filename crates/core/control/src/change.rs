@@ -1,8 +1,8 @@
 //! The entries of the control group's log, and how each changes the map.
 //!
-//! A dropped name is free again only once every partition has logged the drop. Until then, a leader
-//! with an old map could take the name for the old table, and acknowledge a write that is then
-//! lost. See `journal/names.md`.
+//! A dropped name is free again only once every Raft group has logged the drop. Until then, a
+//! leader with an old map could take the name for the old table, and acknowledge a write that is
+//! then lost. See `journal/names.md`.
 
 use std::time::Duration;
 
@@ -76,7 +76,7 @@ pub enum MetadataChange {
     DropStream {
         name: Name,
     },
-    /// Frees a dropped name, once every partition has logged the drop. Only the control group's
+    /// Frees a dropped name, once every Raft group has logged the drop. Only the control group's
     /// leader proposes it.
     FreeName {
         of: Collection,
@@ -134,7 +134,7 @@ pub enum MetadataChange {
     Upgrade(ClusterVersion),
     /// Takes the map past this version, which some node has of a map from a lost history.
     Supersede(u64),
-    /// Ends the poll that follows a new epoch, in which no partition knew a higher number of a
+    /// Ends the poll that follows a new epoch, in which no Raft group knew a higher number of a
     /// table or stream. Only the control group's leader proposes it.
     ReserveNumbers {
         poll: Collection,
@@ -318,7 +318,7 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// Whether some partition may still serve a table or stream that had this name.
+    /// Whether some Raft group may still serve a table or stream that had this name.
     pub fn is_dropping(&self, name: &Name) -> bool {
         self.dropping.values().any(|dropped| dropped == name)
     }

@@ -81,7 +81,7 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, ClusterMember>,
     /// The members with IDs up to this one were in the first map.
     pub last_founder: NodeId,
-    /// The members that are not retired, in the order that decides which may share a partition.
+    /// The members that are not retired, in the order that decides which may share a Raft group.
     pub ring: Vec<NodeId>,
     /// The placement of the control group.
     pub control: Placement,
@@ -91,7 +91,7 @@ pub struct ClusterMap {
     #[serde(rename = "partitions")]
     pub placements: Vec<Placement>,
     pub catalog: Catalog,
-    /// The tables and streams whose drop may not yet be in every partition's log. Their names are
+    /// The tables and streams whose drop may not yet be in every Raft group's log. Their names are
     /// not free.
     pub dropping: BTreeMap<Collection, Name>,
     /// The reservation of each epoch of this map's history. Only nodes have them.

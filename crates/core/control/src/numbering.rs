@@ -1,19 +1,20 @@
-//! Keeps a new table or stream from getting a number that some partition knows from a lost history.
+//! Keeps a new table or stream from getting a number that some Raft group knows from a lost
+//! history.
 //!
 //! Each epoch of the control group skips numbers, but no skip is sure to pass all that were lost. So
-//! no number is given out until two rounds are over. Each has every partition log the drop of an
+//! no number is given out until two rounds are over. Each has every Raft group log the drop of an
 //! unused number, by the same means as any other drop.
 //!
-//! 1. In the *poll*, each partition reports the highest number that it knows.
+//! 1. In the *poll*, each Raft group reports the highest number that it knows.
 //! 2. The *reservation* is a number that is [`NAMES_MAX`] above all those. New numbers follow it.
 //!
-//! A name is freed only once every partition has logged its drop. So at most [`NAMES_MAX`] numbers
-//! have been given out above the highest that a partition has dropped. That makes a later poll
-//! pass even those of which the partition has only a mention, such as a consumer's offset.
+//! A name is freed only once every Raft group has logged its drop. So at most [`NAMES_MAX`] numbers
+//! have been given out above the highest that a Raft group has dropped. That makes a later poll
+//! pass even those of which the Raft group has only a mention, such as a consumer's offset.
 //!
 //! A replica that is away may still know the same numbers. So the map keeps its
-//! [reservations](ClusterMap::reservations), by which a leader tells whether its partition is of the
-//! same history.
+//! [reservations](ClusterMap::reservations), by which a leader tells whether its Raft group is of
+//! the same history.
 
 use kore_model::{Collection, Name, TableId, changes};
 
@@ -49,12 +50,12 @@ impl ClusterMap {
         self.last_name_id + NAMES_MAX as u32 + (seconds % SKIP_PERIOD) as u32
     }
 
-    /// Whether no table or stream can be made until every partition has answered.
+    /// Whether no table or stream can be made until every Raft group has answered.
     pub fn is_reserving_numbers(&self) -> bool {
         self.dropping.values().any(is_round)
     }
 
-    /// The change that follows once every partition has logged this drop. `highest` is the highest
+    /// The change that follows once every Raft group has logged this drop. `highest` is the highest
     /// number that any of them knows.
     pub fn change_after_drop(&self, of: Collection, highest: u32) -> MetadataChange {
         match self.is_poll(of) {
@@ -79,7 +80,7 @@ impl ClusterMap {
         self.reservations.0.values().nth_back(under_way).copied().unwrap_or(0)
     }
 
-    /// The drops that every partition is to log.
+    /// The drops that every Raft group is to log.
     pub fn pending_drops(&self) -> impl Iterator<Item = Collection> {
         self.dropping.keys().copied()
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, ClusterMember, GroupId};
 
-/// The most partitions that may be moving at once in the whole cluster. After the loss of a rack,
+/// The most Raft groups that may be moving at once in the whole cluster. After the loss of a rack,
 /// the rest wait their turn, so that repair takes a bounded share of the network.
 pub(crate) const MOVING_MAX: usize = 256;
 

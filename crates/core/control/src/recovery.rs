@@ -207,8 +207,8 @@ impl RecoveryPlan {
         Ok(Self { unfenced, rebuilds })
     }
 
-    /// The control group comes first, because only it can fence. The partitions come last, so that
-    /// no lost node can return to a group that has gone on without it.
+    /// The control group comes first, because only it can fence. The other groups come last, so
+    /// that no lost node can return to a group that has gone on without it.
     pub fn next_step(&self) -> Option<RecoveryStep> {
         let control = self.rebuilds.get(&GroupId::Control);
         if control.is_none() && !self.unfenced.is_empty() {

@@ -1,4 +1,4 @@
-//! Copysets: the few sets of nodes that may hold a partition together. See `journal/placement.md`.
+//! Copysets: the few sets of nodes that may hold a Raft group together. See `journal/placement.md`.
 //!
 //! The nodes are arranged in a ring, and each starts one copyset: itself and the next few nodes in
 //! other racks. There are only as many copysets as nodes, so two failures seldom hit the same

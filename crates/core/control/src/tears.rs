@@ -1,4 +1,4 @@
-//! The partitions that have proved a batch to be torn. Their data may be wrong, so the cluster is
+//! The Raft groups that have proved a batch to be torn. Their data may be wrong, so the cluster is
 //! unhealthy until an operator clears them.
 //!
 //! A replica finds the same tear again whenever it replays its log. So the map remembers the tears
@@ -9,8 +9,8 @@ use std::collections::{BTreeSet, VecDeque};
 use kore_model::RaftGroupId;
 use serde::{Deserialize, Serialize};
 
-/// A replica reports only its latest tear, so this is enough for a few in each of 512 partitions. To
-/// forget one can only raise the alarm again.
+/// A replica reports only its latest tear, so this is enough for a few in each of 512 Raft groups.
+/// To forget one can only raise the alarm again.
 const KNOWN_MAX: usize = 2048;
 
 /// What the map records of torn batches.

@@ -24,14 +24,14 @@ pub struct ClusterVersion(pub u32);
 
 impl ClusterVersion {
     pub const FIRST: Self = Self(1);
-    /// Partitions' logs may hold Sweep and Retime commands, and their checkpoints a time basis.
+    /// Raft groups' logs may hold Sweep and Retime commands, and their checkpoints a time basis.
     pub const LIFETIMES: Self = Self(3);
     /// A removed member gives up its address, and a replaced one may join again at another.
     pub const REJOINING: Self = Self(3);
     /// The settings of all topics together are bounded.
     pub const BOUNDED_CONFIGS: Self = Self(3);
-    /// A recovery gives no partition to a silent node, an epoch reserves its table numbers with the
-    /// partitions, and the control group's log may supersede a rival map.
+    /// A recovery gives no Raft group to a silent node, an epoch reserves its table numbers with
+    /// the Raft groups, and the control group's log may supersede a rival map.
     pub const SAFE_RECOVERY: Self = Self(3);
     /// The map remembers that a stream was compacted once that is turned off.
     pub const WAS_COMPACTED: Self = Self(3);

@@ -385,7 +385,7 @@ fn a_demoted_node_is_given_no_leaders_and_gets_them_back_a_few_at_a_time() {
         fleet.run(1);
         assert!(fleet.led(slow) <= before + 16);
     }
-    // Like the third replica, it follows the hot partition, and so leads less than the rest.
+    // Like the third replica, it follows the hot Raft group, and so leads less than the rest.
     let replicas = &fleet.map.placements[0].replicas;
     let third = *replicas.iter().find(|&&it| it != slow && it != successor).unwrap();
     let led = [slow, third].map(|node| fleet.led(node));
@@ -479,7 +479,7 @@ fn repair_is_paced_and_takes_the_partitions_with_fewest_copies_first() {
     fleet.map.settings.replace_after = Duration::from_secs(5);
     fleet.down.extend((951..=1000).map(NodeId));
     fleet.run(5);
-    // The partitions of these nodes have all three copies, and must wait.
+    // The Raft groups of these nodes have all three copies, and must wait.
     (451..=500).for_each(|node| fleet.set(node, NodeState::Draining).unwrap());
     fleet.run(1);
     assert_eq!(moving(&fleet).len(), 256);

@@ -14,7 +14,7 @@ use kore_model::{
 const P0: GroupId = GroupId::Data(RaftGroupId(0));
 const REPLACE_AFTER: u64 = 60;
 
-/// Partition 0 is on nodes 1, 2 and 3.
+/// Raft group 0 is on nodes 1, 2 and 3.
 fn cluster(nodes: u32) -> ClusterMap {
     let member = |n: u32| ClusterMember::new(DiskId(n.into()), format!("{n}:1"), "");
     let replace_after = Duration::from_secs(REPLACE_AFTER);
@@ -88,7 +88,7 @@ fn moves(second: u64, map: &ClusterMap, reports: &ReplicaReports) -> Vec<GroupId
     started.map(|it| it.group).collect()
 }
 
-/// Whether node 1 may drop partition 0, which has moved to nodes 2, 3 and 4.
+/// Whether node 1 may drop Raft group 0, which has moved to nodes 2, 3 and 4.
 fn finishes_move(tamper: impl FnOnce(&mut ReplicaReports)) -> bool {
     let mut map = cluster(5);
     start_move(&mut map, &[2, 3, 4]);
@@ -339,7 +339,7 @@ fn a_voter_is_removed_although_the_only_spare_is_dead() {
     assert!(moves(0, &map, &reports).contains(&GroupId::Control));
 }
 
-/// The survivor lacks old events of 40 partitions, so no replica of those can ever be complete.
+/// The survivor lacks old events of 40 Raft groups, so no replica of those can ever be complete.
 #[test]
 fn partitions_that_can_never_be_complete_do_not_keep_others_at_one_replica() {
     let mut map = cluster(3);
@@ -360,7 +360,7 @@ fn two_epochs_that_follow_one_map_give_out_different_table_numbers() {
     assert_ne!(first_table_of_epoch(1_800_000_000, 0), first_table_of_epoch(1_800_000_010, 0));
 }
 
-/// Both skip as many numbers, but a partition has logged the reservation of the first.
+/// Both skip as many numbers, but a Raft group has logged the reservation of the first.
 #[test]
 fn two_epochs_that_are_18_hours_apart_give_out_different_table_numbers() {
     let lost = first_table_of_epoch(1_800_000_000, 0);
@@ -377,7 +377,7 @@ fn a_skip_never_passes_the_last_table_number() {
     assert!(map.last_name_id < 1 << 29 && map.dropping.is_empty());
 }
 
-/// `highest` is the highest number that the partitions know.
+/// `highest` is the highest number that the Raft groups know.
 fn first_table_of_epoch(epoch: u64, highest: u32) -> TableId {
     let mut map = cluster(3);
     map.skip_to_version(epoch << 20);

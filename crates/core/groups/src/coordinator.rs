@@ -1,7 +1,7 @@
-//! The coordinator of all the groups on the partitions that one node leads.
+//! The coordinator of all the consumer groups on the Raft groups that one node leads.
 //!
-//! A partition's groups are loaded when they are first needed, so a cluster with no groups does no
-//! work.
+//! A Raft group's consumer groups are loaded when they are first needed, so a cluster with none
+//! does no work.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +29,7 @@ pub struct GroupCoordinator {
     in_flight: RowsInFlight,
 }
 
-/// The partitions whose groups are loaded, or are being loaded.
+/// The Raft groups whose consumer groups are loaded, or are being loaded.
 #[derive(Debug, Default)]
 struct LoadedRaftGroups {
     loaded: BTreeMap<RaftGroupId, RaftGroupCoordinator>,
@@ -203,7 +203,7 @@ impl LoadedRaftGroups {
         }
     }
 
-    /// Unloads the partition if the term in which it was loaded is over. Returns the term in which
+    /// Unloads the Raft group if the term in which it was loaded is over. Returns the term in which
     /// this node leads it now.
     fn check_leadership(
         &mut self,

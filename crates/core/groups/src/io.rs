@@ -21,7 +21,7 @@ pub struct GroupCaller(pub u64);
 /// What this node knows of the cluster.
 pub struct CoordinatorView<'a> {
     pub map: &'a ClusterMap,
-    /// The term in which this node leads the partition, or else an error that names the leader. A
+    /// The term in which this node leads the Raft group, or else an error that names the leader. A
     /// stale answer is safe.
     pub term_led: &'a dyn Fn(RaftGroupId) -> Result<Term, NotAttempted>,
     /// `None` if committed offsets never expire, or the node does not yet know the time.
@@ -51,7 +51,7 @@ pub enum Input {
         /// Whose share a new group counts against. With none, there are no shares.
         user: Option<Name>,
     },
-    /// Asks which groups have their rows on the partition.
+    /// Asks which consumer groups have their rows on the Raft group.
     List {
         caller: GroupCaller,
         raft_group: RaftGroupId,
@@ -90,7 +90,7 @@ pub struct GroupBatchTag {
     /// The partition of the consumer group that needs the batch. The batch queues with that partition's
     /// others, so a flood on the rest of the Raft group does not keep it out.
     pub home: PartitionId,
-    /// Distinguishes this load of the partition from an earlier one, whose batches may still be
+    /// Distinguishes this load of the Raft group from an earlier one, whose batches may still be
     /// finishing.
     pub(crate) incarnation: u64,
     pub(crate) purpose: BatchPurpose,

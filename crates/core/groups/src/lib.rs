@@ -1,13 +1,13 @@
 //! The coordinator of consumer groups, for Kore's native protocol and Kafka's two. See
 //! `docs/groups.md` and `journal/groups.md`.
 //!
-//! A group's coordinator is the leader of the partition that has the group's rows. Everything that
+//! A group's coordinator is the leader of the Raft group that has the group's rows. Everything that
 //! must survive a failover is in those rows, and is written by ordinary batches. This crate knows
 //! nothing of logs or sockets, and has no clock but its ticks.
 //!
 //! ```text
 //! GroupCoordinator        one on each node
-//!   RaftGroupCoordinator  one for each partition that the node leads, for one term
+//!   RaftGroupCoordinator  one for each Raft group that the node leads, for one term
 //!     GroupStore          one for each group: saves its changes, and holds replies until then
 //!       Group             its metadata, and its members: native, classic or incremental
 //! ```

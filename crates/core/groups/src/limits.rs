@@ -31,7 +31,7 @@ pub fn slots_per_raft_group(layout: kore_model::Layout) -> u32 {
     (each * layout.partitions_per_group() as u32).min(16_384)
 }
 
-/// Checks that a user may have one more group on a partition. It must leave room for others.
+/// Checks that a user may have one more group on a Raft group. It must leave room for others.
 pub fn check_share_of_slots(own: usize, free: usize) -> Result<(), Invalid> {
     at_most("one user's number of groups on one partition", own + 1, 8 * free).map(drop)
 }

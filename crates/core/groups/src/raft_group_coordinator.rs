@@ -1,8 +1,8 @@
-//! The coordinator of one partition's groups, for one term in which this node leads it.
+//! The coordinator of one Raft group's consumer groups, for one term in which this node leads it.
 //!
-//! It loads with one batch, which reads every group and writes the partition's *epoch row*. Each of
-//! its later batches is conditional on that row's version. So once another coordinator has loaded,
-//! on any node, this one is fenced: none of its batches in flight can commit.
+//! It loads with one batch, which reads every group and writes the Raft group's *epoch row*. Each
+//! of its later batches is conditional on that row's version. So once another coordinator has
+//! loaded, on any node, this one is fenced: none of its batches in flight can commit.
 //!
 //! A coordinator that cannot tell whether a batch committed unloads. The next one starts from the
 //! rows.
@@ -32,11 +32,11 @@ use crate::{
     Effect, GroupBatchTag, GroupCaller, OffsetExpiry, TICK, UnusedGroup, footprint, limits,
 };
 
-/// Coordinates the groups whose rows are on one partition.
+/// Coordinates the consumer groups whose rows are on one Raft group.
 #[derive(Debug)]
 pub struct RaftGroupCoordinator {
     pub term: Term,
-    /// Distinguishes it from this node's other loads of the partition.
+    /// Distinguishes it from this node's other loads of the Raft group.
     pub incarnation: u64,
     raft_group: RaftGroupId,
     /// The version of the epoch row that it wrote, or `None` while it is loading.
@@ -54,7 +54,7 @@ pub struct RaftGroupCoordinator {
     unanswered: BTreeSet<GroupCaller>,
 }
 
-/// What a caller wants of a partition's coordinator.
+/// What a caller wants of a Raft group's coordinator.
 #[derive(Debug)]
 pub enum Operation {
     /// A group, a request to it, and the user who sent that.
@@ -81,7 +81,7 @@ fn epoch_key() -> Key {
     Key::new(GroupTable::Groups.name(), "the seal")
 }
 
-/// The numbers of a partition's group rows. Rows cannot be scanned, so a load reads every slot.
+/// The numbers of a Raft group's group rows. Rows cannot be scanned, so a load reads every slot.
 fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
     0..limits::slots_per_raft_group(map.layout())
 }
@@ -141,7 +141,8 @@ impl RaftGroupCoordinator {
         all.filter(|(of, _)| user.is_none() || of.as_ref() == user).map(|(_, bytes)| bytes).sum()
     }
 
-    /// Whether the partition has refused a batch that must be tried again. More would only pile up.
+    /// Whether the Raft group has refused a batch that must be tried again. More would only pile
+    /// up.
     pub fn is_refusing(&self) -> bool {
         self.stores.values().any(GroupStore::is_refused)
     }

@@ -53,7 +53,7 @@ type Replies = Vec<(GroupCaller, GroupResult)>;
 /// One group, with its unsaved changes and the replies that wait for them.
 #[derive(Debug)]
 pub struct GroupStore {
-    /// The number of the group's row on its partition.
+    /// The number of the group's row on its Raft group.
     pub slot: u32,
     group: Group,
     /// The group's footprint at its last change.
@@ -171,7 +171,7 @@ impl GroupStore {
         Key::new(GroupTable::Groups.name(), format!("{DORMANT_PREFIX}{group}"))
     }
 
-    /// The row that a partition has once any of its groups has been dormant.
+    /// The row that a Raft group has once any of its groups has been dormant.
     pub fn any_dormant_key() -> Key {
         Key::new(GroupTable::Groups.name(), "dormant")
     }

@@ -135,7 +135,7 @@ impl Rig {
         self.replies.pop().unwrap()
     }
 
-    /// Starts a new coordinator, and has it load every partition.
+    /// Starts a new coordinator, and has it load every Raft group.
     fn fail_over(&mut self) {
         self.coordinator = GroupCoordinator::new(0).with_bytes_max(BYTES_MAX);
         for raft_group in self.map.layout().groups() {
@@ -271,7 +271,7 @@ fn a_group_that_has_had_members_takes_unnamed_offsets_only_by_its_setting() {
     rig.fail_over();
     assert_eq!(takes(&mut rig), [false, true]);
 
-    // Enough other groups on its partition make it dormant.
+    // Enough other groups on its Raft group make it dormant.
     rig.tick(2);
     let home = |rig: &Rig, nth| {
         rig.map.layout().group_of(rig.map.catalog.partition_of_group(&format!("g{nth}")))

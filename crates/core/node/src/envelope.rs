@@ -27,16 +27,16 @@ pub(crate) enum PeerMessage {
     /// A message between the replicas of a Raft group.
     #[from]
     Replica(message::Message),
-    /// A two-phase commit message between the leaders of two partitions.
+    /// A two-phase commit message between the leaders of two Raft groups.
     Txn(TxnMessage),
-    /// A snapshot transfer's message, between two replicas of a partition.
+    /// A snapshot transfer's message, between two replicas of a Raft group.
     Transfer(TransferMessage),
     /// A node's heartbeat, between system workers.
     Heartbeat(Box<NodeHeartbeat>),
     /// A newer cluster map, between system workers.
     Map(Arc<ClusterMap>),
-    /// Tells the control group that the partition's log has the drops of these tables and streams,
-    /// and the highest number of any that the partition knows.
+    /// Tells the control group that the Raft group's log has the drops of these tables and streams,
+    /// and the highest number of any that the Raft group knows.
     Dropped(RaftGroupId, Vec<Collection>, u32),
     /// Tells every other node that the sender is near this limit, or is no longer near any.
     PressureReport(Pressure),
@@ -44,7 +44,7 @@ pub(crate) enum PeerMessage {
     Ping,
     /// The answer to a `Ping`.
     Pong,
-    /// Announces a busy partition's new leader to the nodes that have no replica of it.
+    /// Announces a busy Raft group's new leader to the nodes that have no replica of it.
     Elected { term: Term },
     /// The changes that make a newer cluster map of the receiver's, between system workers.
     MapChanges(Box<MapChanges>),
@@ -58,8 +58,8 @@ pub(crate) enum PeerMessage {
     Padding(Bytes),
     /// The sender's stamp, and the last that it has heard. Only drivers send it.
     Stamp(Box<(Stamp, Option<Stamp>)>),
-    /// Asks the control group's leader for its last reservation, because the partition has one that
-    /// its leader's map lacks. It gives the highest number that the partition knows.
+    /// Asks the control group's leader for its last reservation, because the Raft group has one
+    /// that its leader's map lacks. It gives the highest number that the Raft group knows.
     NumberingQuestion(RaftGroupId, u32),
     /// The version of that reservation, or 0.
     NumberingAnswer(u64),
@@ -75,7 +75,7 @@ pub(crate) struct TxnMessage {
     pub origin: NodeId,
     /// Whether a follower has passed the message on to its leader. That happens at most once.
     pub relayed: bool,
-    /// The origin's [`ClusterMap::settled_reservation`]. A partition that lacks it may have other
+    /// The origin's [`ClusterMap::settled_reservation`]. A Raft group that lacks it may have other
     /// tables and streams under the message's numbers.
     pub reservation: u64,
     pub message: kore_commit::Message,

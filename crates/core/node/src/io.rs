@@ -40,7 +40,7 @@ pub struct SnapshotChunk {
     pub next: CheckpointCursor,
 }
 
-/// One operation on a partition's checkpoint file. A partition has one `Reserve` or `Write` under way
+/// One operation on a Raft group's checkpoint file. A group has one `Reserve` or `Write` under way
 /// at a time.
 #[derive(Debug)]
 pub enum CheckpointTask {
@@ -49,7 +49,7 @@ pub enum CheckpointTask {
     /// Append these blocks to the file. If `fresh`, start a new file, which replaces the old one when
     /// its first checkpoint is complete.
     ///
-    /// With `end_offsets`, the blocks complete a checkpoint: first sync the partition's events up
+    /// With `end_offsets`, the blocks complete a checkpoint: first sync the Raft group's events up
     /// to those offsets, and then the file. After a crash the file ends with a complete checkpoint,
     /// this one or an earlier one.
     ///
@@ -65,8 +65,8 @@ pub enum CheckpointTask {
     Remove,
 }
 
-/// How the node's free disk compares with its largest partition. A checkpoint file is rewritten
-/// beside the old one, so the disk must hold that partition twice for a while.
+/// How the node's free disk compares with its largest Raft group. A checkpoint file is rewritten
+/// beside the old one, so the disk must hold that group twice for a while.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RewriteRoom {
     /// So much is free that a busy node may spend room to save writes.
@@ -108,7 +108,7 @@ pub enum Input {
     /// A log that is found damaged counts as having grown by its whole budget. Everything in it is
     /// then old, and is checkpointed or written again from memory.
     LogGrew { bytes: u64, end: WalPosition },
-    /// The partition's [`CheckpointTask::Reserve`] or [`CheckpointTask::Write`] is done.
+    /// The Raft group's [`CheckpointTask::Reserve`] or [`CheckpointTask::Write`] is done.
     CheckpointWritten { group: RaftGroupId },
     /// Answers either of those instead, if the disk has no room for the new file. What there was of
     /// it has been deleted, and the old file is as it was.
@@ -120,7 +120,7 @@ pub enum Input {
         from: Option<CheckpointCursor>,
         chunk: Option<SnapshotChunk>,
     },
-    /// The partition's checkpoint file has been found damaged. If a write found the damage, this
+    /// The Raft group's checkpoint file has been found damaged. If a write found the damage, this
     /// comes before that write's [`Input::CheckpointWritten`].
     CheckpointLost { group: RaftGroupId },
     /// Tells every worker that the disk has filled up, or has room again.
@@ -162,8 +162,8 @@ pub enum Input {
     TrustDisk,
     /// Tells the worker of a group that has lost its majority to go on from this node's replica.
     Rebuild(RebuildOrder),
-    /// Asks a shard for the batches that depend on these partitions, which are to be rebuilt or have
-    /// just been. Gets one [`Effect::Status`] at once.
+    /// Asks a shard for the batches that depend on these Raft groups, which are to be rebuilt or
+    /// have just been. Gets one [`Effect::Status`] at once.
     ListUnsettled { caller: Caller, rebuilt: Arc<BTreeSet<RaftGroupId>> },
     /// Tells the system worker that an operator declares the wall clocks to be right. It gets an
     /// [`Effect::ClocksJudged`].
@@ -180,17 +180,17 @@ pub enum Input {
     /// Has the group's replica propose the command, if it leads in this term. A later term may have
     /// other events at the same offsets. It gets no answer, except the effects of applying it.
     Tier { group: RaftGroupId, term: Term, command: Box<TierCommand> },
-    /// Asks a shard to migrate one partition to the shard `to`, if it can. Unless it
-    /// `is_overloaded`, it gives up only a partition that started on `to`.
+    /// Asks a shard to migrate one Raft group to the shard `to`, if it can. Unless it
+    /// `is_overloaded`, it gives up only a group that started on `to`.
     MigrateOut { to: WorkerId, is_overloaded: bool },
-    /// Delivers the partition of an [`Effect::Migrate`].
+    /// Delivers the Raft group of an [`Effect::Migrate`].
     MigrateIn(Migration),
     /// Delivers the message of an [`Effect::SendLocal`].
     Local(LocalEnvelope),
 }
 
 impl Input {
-    /// The partition whose shard must handle this input, if it is for one partition.
+    /// The Raft group whose shard must handle this input, if it is for only one.
     pub(crate) fn data_group(&self) -> Option<RaftGroupId> {
         match *self {
             Self::Job { ref job, .. } => job.group().data_group(),
@@ -251,14 +251,14 @@ pub enum Effect {
         to: WorkerId,
         envelope: LocalEnvelope,
     },
-    /// The partition now belongs to the shard `to`, which must get [`Input::MigrateIn`]. This is
+    /// The Raft group now belongs to the shard `to`, which must get [`Input::MigrateIn`]. This is
     /// never lost, and keeps its order with [`Effect::SendLocal`] and [`Effect::Forward`].
     Migrate {
         group: RaftGroupId,
         to: WorkerId,
         migration: Migration,
     },
-    /// Hands on an input for a partition that has migrated. These are never lost or reordered.
+    /// Hands on an input for a Raft group that has migrated. These are never lost or reordered.
     Forward {
         to: WorkerId,
         input: Box<Input>,
@@ -278,7 +278,7 @@ pub enum Effect {
     Trim {
         before: WalPosition,
     },
-    /// The size of this shard's largest partition has changed to about this.
+    /// The size of this shard's largest Raft group has changed to about this.
     LargestRaftGroup {
         bytes: u64,
     },
@@ -294,12 +294,12 @@ pub enum Effect {
     ReserveMemory {
         bytes: u64,
     },
-    /// Start the node again, as after a crash. This partition's checkpoint is damaged, and its state
-    /// is not in memory either.
+    /// Start the node again, as after a crash. This Raft group's checkpoint is damaged, and its
+    /// state is not in memory either.
     Restart {
         lost: RaftGroupId,
     },
-    /// Queue a task for the partition's checkpoint file. A partition's tasks run in order.
+    /// Queue a task for the Raft group's checkpoint file. A group's tasks run in order.
     Checkpoint {
         group: RaftGroupId,
         task: CheckpointTask,
@@ -353,7 +353,7 @@ pub enum Effect {
         leader: Option<NodeId>,
         term: Term,
     },
-    /// A partition that has no replica here has a new leader, which clients should hear of. These
+    /// A Raft group that has no replica here has a new leader, which clients should hear of. These
     /// may come out of order, or not at all.
     LeaderElsewhere {
         group: RaftGroupId,

@@ -4,7 +4,7 @@
 //! which its *driver* carries out. The server gives each worker a thread, and the simulator runs
 //! whole clusters in one thread.
 //!
-//! - A *shard* holds the replicas of some of the node's partitions (`shard/`).
+//! - A *shard* holds the replicas of some of the node's Raft groups (`shard/`).
 //! - The *system worker* holds the control group's replica. It also keeps what concerns the whole
 //!   node: the cluster map, cluster time, the failure detector, and whether the disk can be
 //!   trusted.

@@ -87,18 +87,18 @@ pub(crate) enum LocalMessage {
     Fetching(WorkerId, bool),
     /// Tells all shards how much of the log this one holds, whenever that changes.
     LogFill(WorkerId, crate::state::LogFill),
-    /// Tells all shards that the partition has a new leader.
+    /// Tells all shards that the Raft group has a new leader.
     Elected(RaftGroupId, NodeId),
-    /// Tells all shards that the sender's replica of the partition knows of no leader, or is gone.
+    /// Tells all shards that the sender's replica of the Raft group knows of no leader, or is gone.
     Leaderless(RaftGroupId),
-    /// Tells the shard from which the partition migrated that the sender has taken it over.
+    /// Tells the shard from which the Raft group migrated that the sender has taken it over.
     MigrationDone(RaftGroupId),
     /// Tells the system worker that these replicas are past probation, each with its group's count
     /// of moves.
     ProbationEnded(Vec<(GroupId, u32)>),
     /// Answers `TrustDisk`, after the `ProbationEnded` of each replica that needed nothing more.
     TrustApplied,
-    /// Tells the system worker to list the partition in [`Pressure::full_partitions`] until then.
+    /// Tells the system worker to list the Raft group in [`Pressure::full_groups`] until then.
     NoRoomFor(RaftGroupId, Instant),
     /// Asks the system worker for a `MapCurrent`. A lost question is not repeated.
     CheckMap,

@@ -17,9 +17,9 @@ use crate::stored::encode_control_state;
 use crate::wal::{WalRecord, WorkerWal};
 use crate::{Corrupt, Effect};
 
-/// The only chunk in the node's log. `term_of` gives the term of each partition's checkpoint, which
-/// must be of a state from [`kore_partition::Partition::into_restored`]. `time` comes with the
-/// backup's cluster version.
+/// The only chunk in the node's log. `term_of` gives the term of each Raft group's checkpoint,
+/// which must be of a state from [`kore_partition::RaftGroupState::into_restored`]. `time` comes
+/// with the backup's cluster version.
 pub fn restored_log(
     map: &ClusterMap,
     node: NodeId,

@@ -1,5 +1,5 @@
-//! Takes snapshots of some tables on all partitions, as of one instant. It only says which steps to
-//! send, so the server and the simulator run the same rounds. See `journal/table-snapshots.md`.
+//! Takes snapshots of some tables on all Raft groups, as of one instant. It only says which steps
+//! to send, so the server and the simulator run the same rounds. See `journal/table-snapshots.md`.
 //!
 //! 1. Every leader says that it is not resting. A pause that one refuses makes the others rest, so
 //!    without this round, two nodes that both try could keep some leader resting for ever.
@@ -7,7 +7,7 @@
 //! 3. Once all have, each logs a Take if its log still ends there, and goes on. Every entry before a
 //!    Take was proposed before the instant between the rounds, and every entry that had committed by
 //!    then is before a Take. So the cut has every cause of each effect that it has.
-//! 4. A batch is in the snapshot if its home had committed it at the cut. Each partition that then
+//! 4. A batch is in the snapshot if its home had committed it at the cut. Each group that then
 //!    held undecided intents is told which of them those are.
 
 use std::collections::BTreeSet;
@@ -63,8 +63,8 @@ pub(crate) fn rest_after(pause: Duration) -> Duration {
 }
 
 impl SnapshotCut {
-    /// A reader sends this to every partition first, and asks for a cut only once all have
-    /// answered. So no writer is paused for a cut that a dead partition would spoil. It also waits
+    /// A reader sends this to every Raft group first, and asks for a cut only once all have
+    /// answered. So no writer is paused for a cut that a dead group would spoil. It also waits
     /// until the rows that had expired are deleted, so that the snapshot has none of those.
     pub fn probe(table: Name, group: RaftGroupId) -> Scan {
         let partition = group.first_partition();

@@ -66,7 +66,7 @@ pub struct LocalReplicaStatus {
     pub silent_voters: Vec<NodeId>,
     /// If it leads: the voters that are over a second behind.
     pub lagging_voters: Vec<NodeId>,
-    /// The size of the partition's rows and request IDs.
+    /// The size of the Raft group's rows and request IDs.
     pub bytes: u64,
     pub keys: u64,
     pub table_bytes: Vec<(kore_model::TableId, u64)>,
@@ -76,13 +76,13 @@ pub struct LocalReplicaStatus {
     pub oldest_intent: Option<Duration>,
     pub torn_batches: u64,
     pub is_fenced: bool,
-    /// The transaction records of committed batches that some other partition has yet to apply.
+    /// The transaction records of committed batches that some other Raft group has yet to apply.
     pub records: u64,
     /// If it leads: the size of the batches that it is coordinating.
     pub bytes_in_flight: u64,
     /// How many times the group has been moved, according to the replica's map.
     pub moves: u32,
-    /// The requests that the replica has served as leader, including those from other partitions.
+    /// The requests that the replica has served as leader, including those from other Raft groups.
     pub requests: u64,
     pub recovery: RecoveryStatus,
 }

@@ -44,7 +44,7 @@ impl Worker {
         (0..=config.shards).map(WorkerId).map(worker).collect()
     }
 
-    /// Loads a partition's checkpoint file, which is the first step of recovery. `blocks` must end
+    /// Loads a Raft group's checkpoint file, which is the first step of recovery. `blocks` must end
     /// with the file's last complete, undamaged checkpoint. Later checkpoints may be appended from
     /// there.
     pub fn load(

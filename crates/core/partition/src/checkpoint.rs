@@ -1,4 +1,4 @@
-//! Incremental checkpoints, written while the partition goes on applying entries.
+//! Incremental checkpoints, written while the Raft group goes on applying entries.
 //!
 //! Dirty rows and request IDs are written one slice at a time. One that changes again is written
 //! again, and the later copy wins. The slice that leaves nothing dirty also takes the rest of the
@@ -6,7 +6,7 @@
 //! exactly the state at one log index.
 //!
 //! The next checkpoint appends only what has changed since. So the state is never copied in memory,
-//! and the partition never pauses for longer than one slice. See `journal/checkpoints.md`.
+//! and the group never pauses for longer than one slice. See `journal/checkpoints.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::once;
@@ -116,11 +116,11 @@ pub struct CheckpointSlice {
     pub is_complete: bool,
 }
 
-/// Rebuilds a partition from the blocks of its checkpoints.
+/// Rebuilds a Raft group from the blocks of its checkpoints.
 #[derive(Debug)]
 pub struct CheckpointLoader {
     state: RaftGroupState,
-    /// Each checkpoint has all the intents, locks and records. They replace the partition's when
+    /// Each checkpoint has all the intents, locks and records. They replace the Raft group's when
     /// its end is loaded.
     intents: Intents,
     locks: Locks,
@@ -203,7 +203,7 @@ impl RaftGroupState {
     }
 
     /// The blocks that would complete a checkpoint now. Nothing is marked as saved, so the
-    /// partition's own checkpoints go on as if this had not been called.
+    /// Raft group's own checkpoints go on as if this had not been called.
     pub fn unsaved_blocks(&self) -> Vec<Vec<u8>> {
         let mut slice = CheckpointSlice::default();
         for (&id, table) in &self.tables {
@@ -367,7 +367,7 @@ impl CheckpointLoader {
         self.state.memory_bytes()
     }
 
-    /// Returns the partition, or `None` if the blocks stopped in the middle of a checkpoint.
+    /// Returns the Raft group, or `None` if the blocks stopped in the middle of a checkpoint.
     pub fn finish(self) -> Option<RaftGroupState> {
         self.is_complete.then_some(self.state)
     }

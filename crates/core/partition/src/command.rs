@@ -1,4 +1,4 @@
-//! The commands in a partition's log, and the identifiers that they carry.
+//! The commands in a Raft group's log, and the identifiers that they carry.
 //!
 //! Each entry holds one [`crate::TimeBounds`] and any number of commands.
 
@@ -29,18 +29,18 @@ pub struct Attempt {
 }
 
 /// Identifies a coordinator within one term of a home. It is either home's own leader, or one
-/// leader of another partition (a remote coordinator). The low 16 bits are that partition, and the
+/// leader of another Raft group (a remote coordinator). The low 16 bits are that group, and the
 /// high 16 count its sessions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub(crate) u32);
 
 impl Attempt {
-    /// Whether its coordinator is the leader of a partition other than its home.
+    /// Whether its coordinator is the leader of a Raft group other than its home.
     pub fn is_remote(self) -> bool {
         self.session != SessionId::HOME
     }
 
-    /// The partition whose leader coordinates the attempt.
+    /// The Raft group whose leader coordinates the attempt.
     pub fn coordinator(self) -> RaftGroupId {
         if self.is_remote() { RaftGroupId(self.session.0 % SessionId::STEP) } else { self.home }
     }
@@ -56,7 +56,7 @@ impl SessionId {
         Self(Self::STEP + coordinator.0 % Self::STEP)
     }
 
-    /// The session for that partition's next leader, or `None` after 65,535 sessions.
+    /// The session for that Raft group's next leader, or `None` after 65,535 sessions.
     pub fn next(self) -> Option<Self> {
         self.0.checked_add(Self::STEP).map(Self)
     }
@@ -81,7 +81,7 @@ pub struct Priority {
     pub first: Attempt,
 }
 
-/// A value of the counter that numbers a partition's intents and row versions as they are applied.
+/// A value of the counter that numbers a Raft group's intents and row versions as they are applied.
 /// It is finer than a log index. It distinguishes an intent from a second one that a duplicated
 /// Prepare of the same attempt makes later.
 #[derive(
@@ -100,15 +100,15 @@ pub struct Priority {
 )]
 pub struct ApplyPosition(pub u64);
 
-/// One command in a partition's log. `S` is an owned [`SubBatch`] in a proposal, and a slice of the
-/// entry when the command is applied.
+/// One command in a Raft group's log. `S` is an owned [`SubBatch`] in a proposal, and a slice of
+/// the entry when the command is applied.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RaftGroupCommand<S = SubBatch> {
     /// At a participant: lock the sub-batch, evaluate it and vote.
     Prepare { attempt: Attempt, priority: Priority, sub_batch: S },
     /// At home: decide the batch. This is its commit point.
     Decide(Decide<S>),
-    /// At home: record the offsets of the batch's events on other partitions. After this, the
+    /// At home: record the offsets of the batch's events on other Raft groups. After this, the
     /// batch's locks may be released.
     Complete { attempt: Attempt, offsets: PartResults },
     /// At a participant: apply home's decision to the intent made at `position`. With no position,
@@ -161,7 +161,7 @@ pub struct Decide<S = SubBatch> {
     pub sub_batch: S,
     /// The participants' votes combined: all their results, or the first reason to abort.
     pub votes: Result<PartResults, AbortReason>,
-    /// The partitions that hold an intent for the attempt.
+    /// The Raft groups that hold an intent for the attempt.
     pub participants: Participants,
 }
 
@@ -172,12 +172,12 @@ pub enum Decision {
     Abort,
     /// The batch has committed: apply the sub-batch, and report its events' offsets. Keep the locks
     /// on the request ID and on its keys, because its events on other
-    /// partitions may have no offsets yet.
+    /// Raft groups may have no offsets yet.
     AssignOffsets,
-    /// The batch has committed: apply the sub-batch and release its locks. The partition of the
+    /// The batch has committed: apply the sub-batch and release its locks. The Raft group of the
     /// request ID also gets the receipt to store.
     Commit(Option<Receipt>),
     /// The batch's final outcome is an abort: store the reason under the request ID, and drop the
-    /// intent. Only the partition of the request ID is sent this.
+    /// intent. Only the Raft group of the request ID is sent this.
     RecordAbort(AbortReason),
 }

@@ -41,7 +41,7 @@ pub struct DefragmentStep<'a> {
     old_blocks: Vec<Bytes>,
 }
 
-/// Where a pass stands in one partition: a table, and a page of it.
+/// Where a pass stands in one Raft group: a table, and a page of it.
 pub type DefragmentCursor = (TableId, usize);
 
 impl Region {

@@ -12,10 +12,10 @@ use crate::RaftGroupState;
 /// A group that holds a million elections also enters the next epoch, though it has lost nothing.
 const EPOCH_SHIFT: u32 = 20;
 
-/// How many [`EpochStart`]s a partition keeps. Each has an offset for every stream.
+/// How many [`EpochStart`]s a Raft group keeps. Each has an offset for every stream.
 const STARTS_MAX: usize = 4;
 
-/// Where a partition stood when its log entered a new epoch. Any history that has the same entry
+/// Where a Raft group stood when its log entered a new epoch. Any history that has the same entry
 /// has the same events before these offsets.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct EpochStart {
@@ -30,7 +30,7 @@ impl RaftGroupState {
         &self.epoch_starts
     }
 
-    /// Which history the stored events of an empty state are from, or no bytes. The partition does
+    /// Which history the stored events of an empty state are from, or no bytes. The Raft group does
     /// not interpret it. Its first entry clears it.
     pub fn former_history(&self) -> &[u8] {
         &self.former_history

@@ -152,7 +152,7 @@ mod tests {
 
     const EXPIRES: Timestamp = Timestamp(1000);
 
-    /// A partition whose tables have this many rows each, which all expire together.
+    /// A Raft group whose tables have this many rows each, which all expire together.
     fn with_rows(counts: &[u64]) -> RaftGroupState {
         let mut state = RaftGroupState::new(RaftGroupId(1), Layout::new(512, None), Duration::ZERO);
         for (table, &count) in (0..).zip(counts) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use kore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
-/// What a partition knows of the first sends that its log has had.
+/// What a Raft group knows of the first sends that its log has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct FirstSends {
     newest: Timestamp,

@@ -149,7 +149,7 @@ impl RaftGroupState {
         self.record_outcome(attempt, participants, outcome, committed)
     }
 
-    /// Records the offsets of the batch's events on other partitions, and releases home's locks. A
+    /// Records the offsets of the batch's events on other Raft groups, and releases home's locks. A
     /// duplicate of the command does nothing.
     pub(crate) fn complete(
         &mut self,

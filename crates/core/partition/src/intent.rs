@@ -1,10 +1,10 @@
-//! Intents: sub-batches that hold locks on a partition, or wait for them, until their batch is
+//! Intents: sub-batches that hold locks on a Raft group, or wait for them, until their batch is
 //! decided.
 //!
-//! - Only a command in this partition's log resolves an intent. A timeout cannot, because home may
-//!   have committed just before it went down, and other partitions may already show that.
+//! - Only a command in this group's log resolves an intent. A timeout cannot, because home may
+//!   have committed just before it went down, and other groups may already show that.
 //! - Conflicts are settled by wait-die: an older batch waits for a younger one, and a younger one
-//!   aborts its attempt and retries. So waits never form a cycle, even across partitions, and the
+//!   aborts its attempt and retries. So waits never form a cycle, even across groups, and the
 //!   oldest batch always makes progress.
 //! - Every lock belongs to an intent.
 
@@ -22,7 +22,7 @@ use crate::{
     SubBatch, Vote, rare,
 };
 
-/// A partition's intents. A command takes out the one that it works on, and puts it back if it is
+/// A Raft group's intents. A command takes out the one that it works on, and puts it back if it is
 /// to remain.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Intents {
@@ -36,7 +36,7 @@ pub(crate) struct Intents {
     with_ttl: usize,
 }
 
-/// One attempt's sub-batch on this partition, from its Prepare until its Resolve.
+/// One attempt's sub-batch on this Raft group, from its Prepare until its Resolve.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub position: ApplyPosition,

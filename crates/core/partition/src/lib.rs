@@ -1,4 +1,4 @@
-//! The replicated state machine of one partition: tables, stream offsets, intents, transaction
+//! The replicated state machine of one Raft group: tables, stream offsets, intents, transaction
 //! records and request IDs.
 //!
 //! The state is a function of the committed log entries alone, and even the time comes from them,

@@ -1,7 +1,7 @@
 //! Reads that are served from the applied state, without a log entry.
 //!
 //! An intent here may belong to a batch that has committed and is already visible on another
-//! partition. So a read waits for the intents that existed when it began. It need not wait for
+//! Raft group. So a read waits for the intents that existed when it began. It need not wait for
 //! later ones: they voted after it began, so it can be ordered before them.
 //!
 //! A read never shows a row whose TTL has passed. Nor does it hide one, because a batch that has
@@ -59,7 +59,7 @@ impl ReadTime {
 }
 
 impl RaftGroupState {
-    /// Reads a row. `began` is a position that the partition had after the read arrived, at a time
+    /// Reads a row. `began` is a position that the Raft group had after the read arrived, at a time
     /// when this replica was confirmed as leader.
     pub fn get(
         &self,

@@ -95,7 +95,7 @@ pub enum Vote {
     /// The intent at `position` holds the sub-batch, and nothing can now stop it from being
     /// applied.
     Yes { position: ApplyPosition, results: PartResults },
-    /// The batch must abort. If this partition has the request ID, the intent at `position` keeps
+    /// The batch must abort. If this Raft group has the request ID, the intent at `position` keeps
     /// the ID locked until the abort is recorded.
     No { position: Option<ApplyPosition>, reason: AbortReason },
     /// The request ID determines the response, whatever the other votes say.
@@ -113,7 +113,7 @@ pub enum DecideResult {
     /// The batch has its final outcome. There is a transaction record if any participant must be
     /// told.
     Final(FinalOutcome),
-    /// The batch has committed and has a record, but its events on other partitions need offsets
+    /// The batch has committed and has a record, but its events on other Raft groups need offsets
     /// before the caller is answered.
     AwaitingOffsets,
     /// The command did nothing, because the request ID determines the response.

@@ -1,5 +1,5 @@
-//! The parts of a batch as a partition sees them. Tables and streams have IDs instead of names, and
-//! every key and value is borrowed.
+//! The parts of a batch as a Raft group sees them. Tables and streams have IDs instead of names,
+//! and every key and value is borrowed.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Applying a Prepare and a Resolve at a participant, which is any partition of a batch other than
+//! Applying a Prepare and a Resolve at a participant, which is any Raft group of a batch other than
 //! its home.
 
 use kore_model::FinalOutcome;

@@ -1,4 +1,4 @@
-//! The state of a partition, and its accessors.
+//! The state of a Raft group, and its accessors.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -74,7 +74,7 @@ pub struct RaftGroupState {
     pub(crate) unloaded: Option<LoadedSize>,
 }
 
-/// Counts of what a partition holds.
+/// Counts of what a Raft group holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RaftGroupStats {
     /// The size of the rows and request IDs, which is about that of a full checkpoint.
@@ -90,7 +90,7 @@ pub struct RaftGroupStats {
 }
 
 impl RaftGroupState {
-    /// An empty partition that remembers generated request IDs for `id_window`.
+    /// An empty Raft group that remembers generated request IDs for `id_window`.
     pub fn new(id: RaftGroupId, layout: Layout, id_window: Duration) -> Self {
         Self {
             id,
@@ -150,7 +150,7 @@ impl RaftGroupState {
         self.term
     }
 
-    /// The last log entry that changed the Raft group's membership, or no bytes. The partition does
+    /// The last log entry that changed the Raft group's membership, or no bytes. The state does
     /// not interpret it. It is kept so that a replica can restart from a checkpoint alone.
     pub fn membership(&self) -> &[u8] {
         &self.membership
@@ -252,7 +252,8 @@ impl RaftGroupState {
         self.dropped.contains(&collection)
     }
 
-    /// Something that the sub-batch, which may be for any partition, uses and this one has dropped.
+    /// Something that the sub-batch, which may be for any Raft group, uses and this one has
+    /// dropped.
     pub fn dropped_part_of(&self, sub_batch: &SubBatch) -> Option<Collection> {
         if self.dropped.is_empty() {
             return None;
@@ -286,7 +287,8 @@ impl RaftGroupState {
         })
     }
 
-    /// Whether a batch that uses it has this partition's vote, and so may commit even after its drop.
+    /// Whether a batch that uses it has this Raft group's vote, and so may commit even after its
+    /// drop.
     pub fn has_vote_on(&self, collection: Collection) -> bool {
         self.intents.all.values().any(|intent| {
             matches!(intent.state, IntentState::Voted(Vote::Yes { .. }))

@@ -5,9 +5,10 @@
 //! holds for a chosen ID, from its first send and its time to keep. Only an undated one is new again
 //! once it is forgotten.
 //!
-//! A hot partition remembers millions of IDs. They are kept in time buckets that expire as a whole,
-//! and a generated ID's creation time determines its bucket. So there is no single large hash table
-//! to resize, and nearly every lookup is in the newest bucket, which is in the CPU's cache.
+//! A hot Raft group remembers millions of IDs. They are kept in time buckets that expire as a
+//! whole, and a generated ID's creation time determines its bucket. So there is no single large
+//! hash table to resize, and nearly every lookup is in the newest bucket, which is in the CPU's
+//! cache.
 
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
@@ -42,7 +43,7 @@ pub enum Duplicate {
     FromFuture,
 }
 
-/// The request IDs that a partition remembers, with their outcomes.
+/// The request IDs that a Raft group remembers, with their outcomes.
 #[derive(Clone, Debug)]
 pub(crate) struct RequestIds {
     window: Duration,
@@ -609,7 +610,7 @@ mod tests {
         RequestIdPart { digest: [number; 16], fingerprint: [0; 8], lifetime }
     }
 
-    /// Applies a copy at this time, as a partition does. It commits if it gets `None`.
+    /// Applies a copy at this time, as a Raft group does. It commits if it gets `None`.
     fn send(ids: &mut RequestIds, id: RequestIdPart, now: u64) -> Option<Duplicate> {
         let now = Timestamp(now);
         ids.expire(now, usize::MAX);

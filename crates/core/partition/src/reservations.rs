@@ -1,4 +1,4 @@
-//! Records which history of the cluster map gave out the numbers that a partition's data is under.
+//! Records which history of the cluster map gave out the numbers that a Raft group's data is under.
 
 use std::collections::BTreeSet;
 

@@ -16,7 +16,7 @@ use crate::{ApplyPosition, Attempt, RaftGroupState};
 /// The index at which a restored state stands in its new log.
 pub const RESTORED_INDEX: LogIndex = LogIndex(1);
 
-/// What one partition's state says about the others.
+/// What one Raft group's state says about the others.
 #[derive(Debug)]
 pub struct CutSummary {
     position: ApplyPosition,
@@ -27,7 +27,7 @@ pub struct CutSummary {
     applied: Vec<Attempt>,
 }
 
-/// A batch that committed according to one partition's state, and is missing from another's.
+/// A batch that committed according to one Raft group's state, and is missing from another's.
 #[derive(Debug, PartialEq, Eq)]
 pub struct TornBatch {
     pub attempt: Attempt,
@@ -91,7 +91,7 @@ impl RaftGroupState {
 }
 
 impl CutSummary {
-    /// Looks for proof that these states, one for each partition in order, are not of one cut. A
+    /// Looks for proof that these states, one for each Raft group in order, are not of one cut. A
     /// batch leaves such proof only until it is resolved, so finding none proves nothing.
     pub fn find_torn_batch(all: &[Self]) -> Option<TornBatch> {
         let of = |group: RaftGroupId| all.get(group.0 as usize);

@@ -1,4 +1,4 @@
-//! The results of a batch's parts, which are gathered from its partitions into a receipt.
+//! The results of a batch's parts, which are gathered from its Raft groups into a receipt.
 
 use kore_model::{EventOffset, Receipt, Row, WriteResult};
 use serde::{Deserialize, Serialize};

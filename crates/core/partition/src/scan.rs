@@ -34,8 +34,8 @@ pub enum PageRead {
     /// An intent from before the scan began is unresolved.
     Wait,
     /// Only later intents are unresolved. A new snapshot of one partition needs a moment with none,
-    /// because another partition may order a batch before one that voted here earlier. So does a live
-    /// page that has met an overtaken add after these steps.
+    /// because another Raft group may order a batch before one that voted here earlier. So does a
+    /// live page that has met an overtaken add after these steps.
     Unquiet(usize),
     /// The replica does not hold the snapshot.
     Expired,

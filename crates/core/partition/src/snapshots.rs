@@ -79,7 +79,7 @@ struct LateWrite {
     delta: Option<i64>,
 }
 
-/// How much memory a partition's snapshots take.
+/// How much memory a Raft group's snapshots take.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SnapshotMemory {
     pub bytes: usize,
@@ -129,7 +129,7 @@ impl Snapshot {
 }
 
 impl RaftGroupState {
-    /// Takes a snapshot of each table, as part of a cut through all partitions. Each that has
+    /// Takes a snapshot of each table, as part of a cut through all Raft groups. Each that has
     /// undecided intents must then be [settled](Self::settle_snapshots). Call it directly after the
     /// Take is applied.
     pub fn take_snapshots(
@@ -157,7 +157,7 @@ impl RaftGroupState {
         report
     }
 
-    /// Takes a snapshot of this partition alone. It is right only for the keys that no intent has
+    /// Takes a snapshot of this Raft group alone. It is right only for the keys that no intent has
     /// voted to write.
     pub fn take_local_snapshot(&mut self, key: SnapshotKey) {
         if let Some(snapshot) = self.mark_rows(key) {

@@ -1,4 +1,4 @@
-//! A sub-batch: the parts of one batch that fall on one partition.
+//! A sub-batch: the parts of one batch that fall on one Raft group.
 //!
 //! A sub-batch is encoded once, by the thread that plans its batch. Messages and log entries carry
 //! those bytes unchanged, and a replica reads them in place:
@@ -34,7 +34,7 @@ pub struct SubBatch(Bytes);
 /// The fields of a sub-batch that come before its locks and parts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SubBatchHeader {
-    /// The batch's request ID, if it falls on this partition.
+    /// The batch's request ID, if it falls on this Raft group.
     pub id: Option<RequestIdPart>,
     /// The most bytes that the whole batch may read, if that is not the default. It is lower when
     /// the reads will be stored under the request ID.

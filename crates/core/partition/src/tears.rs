@@ -14,7 +14,7 @@ use kore_model::Layout;
 
 use crate::{ApplyPosition, Attempt};
 
-/// About two seconds' worth on a partition of a busy cluster.
+/// About two seconds' worth on a Raft group of a busy cluster.
 const REMEMBERED_PER_PARTITION: usize = 1024;
 
 /// The torn batches that one replica has noticed since it was loaded.
@@ -92,7 +92,7 @@ mod tests {
         }
     }
 
-    /// Returns how many tears the partition has noticed so far.
+    /// Returns how many tears the Raft group has noticed so far.
     fn commit(state: &mut RaftGroupState, sequence: u64, position: ApplyPosition) -> usize {
         state.resolve(
             attempt(sequence),

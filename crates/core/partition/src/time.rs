@@ -1,4 +1,4 @@
-//! Applies the rule of [`kore_time`] to a partition's rows, request IDs and events.
+//! Applies the rule of [`kore_time`] to a Raft group's rows, request IDs and events.
 //!
 //! - A leap moves the ends of the lifetimes that it would cut short or prolong.
 //! - A row that may have expired in a doubt is neither used nor deleted.
@@ -16,7 +16,7 @@ use crate::output::Outputs;
 use crate::table::RowRef;
 use crate::{IdLifetime, KeyRef, RaftGroupState, RequestIdPart};
 
-/// A partition's state of time, once its log has had a leap.
+/// A Raft group's state of time, once its log has had a leap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Timeline {
     basis: TimeBasis,

@@ -13,7 +13,7 @@ use crate::{ApplyPosition, CommitTime, Decision, PartResults};
 /// The participants of one attempt.
 pub type Participants = SmallVec<[Participant; 2]>;
 
-/// A partition other than home that holds an intent for an attempt.
+/// A Raft group other than home that holds an intent for an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Participant {
     pub group: RaftGroupId,
@@ -38,7 +38,7 @@ pub struct TxnRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Phase {
     /// The batch has committed. These are all its results but the offsets of events on other
-    /// partitions.
+    /// Raft groups.
     AwaitingOffsets(Box<PartResults>),
     /// The batch has its final outcome. The record keeps that only if a participant must store it
     /// under the request ID.
@@ -65,7 +65,7 @@ impl TxnRecord {
         matches!(self.phase, Phase::AwaitingOffsets(_))
     }
 
-    /// The decision for the intent at `position` of `partition`. Rule 3: any intent
+    /// The decision for the intent at `position` of `group`. Rule 3: any intent
     /// but the one that voted is aborted.
     pub fn decision(&self, group: RaftGroupId, position: ApplyPosition) -> Decision {
         let voted = |p: &&Participant| p.group == group && p.position == position;

@@ -1,4 +1,4 @@
-//! Lists the batches that are under way, for an operator who rebuilds partitions.
+//! Lists the batches that are under way, for an operator who rebuilds Raft groups.
 
 use kore_model::{EventLogId, RaftGroupId, UnsettledPart, UnsettledState};
 
@@ -6,7 +6,7 @@ use crate::txn_record::Phase;
 use crate::{Attempt, BatchPart, RaftGroupState};
 
 impl RaftGroupState {
-    /// Our intents and records of the batches that depend on a partition which `is_rebuilt`.
+    /// Our intents and records of the batches that depend on a Raft group which `is_rebuilt`.
     pub fn unsettled(&self, is_rebuilt: impl Fn(RaftGroupId) -> bool) -> Vec<UnsettledPart> {
         let (mut parts, is_ours) = (Vec::new(), is_rebuilt(self.id));
         let mut add = |attempt: Attempt, state| {

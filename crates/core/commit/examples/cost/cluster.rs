@@ -25,7 +25,7 @@ pub struct Cluster {
     leaders: Vec<RaftGroupLeader>,
     followers: [Vec<RaftGroupState>; 2],
     actions: Vec<TxnAction<()>>,
-    /// For the hot partition, and for the others.
+    /// For the hot Raft group, and for the others.
     inboxes: [Vec<u8>; 2],
     hot: RaftGroupId,
 }

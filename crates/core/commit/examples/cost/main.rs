@@ -1,4 +1,4 @@
-//! What an order update costs the partitions and their leaders, with nothing else in the way.
+//! What an order update costs the Raft groups and their leaders, with nothing else in the way.
 //!
 //! ```sh
 //! cargo run --release -p kore-commit --example cost [GROUPS [LIFETIME_SECONDS [STEADY_ROWS]]]
@@ -31,7 +31,8 @@ const UPDATES_PER_ROUND: u32 = 60;
 /// A node's log grows enough for a checkpoint in about this many rounds.
 const ROUNDS_PER_CHECKPOINT: u32 = 2_000;
 
-/// Where the time goes. The hot partition's leader is apart, since one thread must do all its work.
+/// Where the time goes. The hot Raft group's leader is apart, since one thread must do all its
+/// work.
 #[derive(Clone, Copy, Debug)]
 enum Account {
     Planning,

@@ -140,7 +140,7 @@ fn the_oldest_batch_gets_room_for_its_reads() {
     assert_eq!(strand(&mut cluster, &reads, away), 0, "younger batches got the reserve");
 }
 
-/// Stores 4 KB on the partition, and returns a batch that reads it a thousand times.
+/// Stores 4 KB on the Raft group, and returns a batch that reads it a thousand times.
 fn large_reads(cluster: &mut Cluster, away: RaftGroupId) -> Batch {
     submit(cluster, away, 0, &format!("put large@{} {}", away.0, "x".repeat(4000)));
     cluster.commit(away);

@@ -1,4 +1,4 @@
-//! A cluster of real partitions and leaders, with a queue in place of each Raft log.
+//! A cluster of real Raft groups and leaders, with a queue in place of each Raft log.
 //!
 //! Nothing happens unless the test asks for it. The queue keeps only Raft's guarantees: commands
 //! commit in order, and a new leader starts with everything that has committed.
@@ -19,7 +19,7 @@ pub const ID_WINDOW: Duration = Duration::from_secs(10);
 /// Identifies one copy of a request.
 pub type Caller = usize;
 
-/// A partition's leader, or the one before, which has not heard that it was replaced.
+/// A Raft group's leader, or the one before, which has not heard that it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LeaderId {
     Leader(RaftGroupId),
@@ -42,7 +42,7 @@ pub enum ClusterOutput {
     Published(RaftGroupId, Offset, Event),
 }
 
-/// One leader, with its partition's state.
+/// One leader, with its Raft group's state.
 #[derive(Clone, Debug, Hash)]
 pub struct Replica {
     pub state: RaftGroupState,
@@ -228,7 +228,8 @@ fn apply(
     command: &RaftGroupCommand,
     time_bounds: TimeBounds,
 ) -> Vec<ApplyOutput> {
-    // A partition tolerates these, because a trusted disk may have lost entries. No disk does here.
+    // A Raft group tolerates these, because a trusted disk may have lost entries. No disk does
+    // here.
     match command {
         RaftGroupCommand::Resolve { attempt, position, decision: Decision::Abort } => {
             let offsets = state.applied_intent_position(*attempt);

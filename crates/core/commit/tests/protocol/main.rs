@@ -1,4 +1,4 @@
-//! Tests of the commit protocol, with real partitions and leaders, and no Raft, disk or network.
+//! Tests of the commit protocol, with real Raft groups and leaders, and no Raft, disk or network.
 //!
 //! `UPDATE_GOLDENFILES=1 cargo test -p kore-commit` rewrites the stories' expected output.
 

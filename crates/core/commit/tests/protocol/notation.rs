@@ -1,6 +1,6 @@
 //! Batches in a few words, such as `if order@1 absent, put order@1 paid, emit paid@0`.
 //!
-//! There is one table and one stream. A key or an event ends in the partition that it falls on.
+//! There is one table and one stream. A key or an event ends in the Raft group that it falls on.
 //! A key that starts with `watched` is in a second table, which has a change stream.
 
 use std::error::Error;
@@ -40,13 +40,13 @@ pub fn batch(text: &str) -> Result<Batch> {
     text.split(',').try_fold(Batch::new(), with_part)
 }
 
-/// The partition that a word ends in.
+/// The Raft group that a word ends in.
 pub fn partition_of(word: &str) -> Result<RaftGroupId> {
     let (_, partition) = word.split_once('@').ok_or(format!("`{word}` names no partition"))?;
     Ok(RaftGroupId(partition.parse()?))
 }
 
-/// The word, behind a number that takes it to its partition.
+/// The word, behind a number that takes it to its Raft group.
 pub fn routed(word: &str) -> Result<Bytes> {
     let group = partition_of(word)?;
     let mut keys = (0..100).map(|number| Bytes::from(format!("{number}/{word}")));

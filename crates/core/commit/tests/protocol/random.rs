@@ -71,7 +71,7 @@ struct Run {
     copies: BTreeMap<Timestamp, usize>,
     /// The values before the first batch, and after each that has committed.
     history: Vec<Values>,
-    /// The call of each event, by partition.
+    /// The call of each event, by Raft group.
     events: BTreeMap<RaftGroupId, Vec<usize>>,
     changes: BTreeMap<Bytes, Vec<Change>>,
 }

@@ -1,6 +1,6 @@
 //! Keeps the planner from giving a node more than its memory and its disk hold.
 //!
-//! A partition that no node has room for stays where it is, one copy short if need be. That is
+//! A Raft group that no node has room for stays where it is, one copy short if need be. That is
 //! better than a repair which takes the last copies past their limits.
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! Balances leaders by load, so that a hot partition gets a node nearly to itself.
+//! Balances leaders by load, so that a hot Raft group gets a node nearly to itself.
 //!
 //! A leadership transfer delays the requests in flight, so the balancer has hysteresis. Loads are
 //! averaged over time. Balancing starts only when the gap between two nodes has stayed wide, and
@@ -16,9 +16,9 @@ use super::chains::ChainSearch;
 use super::view::PlannerView;
 use crate::{GroupId, PlacementChange};
 
-/// The time constant of the moving average of each partition's request rate.
+/// The time constant of the moving average of each Raft group's request rate.
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(4);
-/// A node's fair share of idle partitions counts as this many requests a second. So idle partitions
+/// A node's fair share of idle Raft groups counts as this many requests a second. So idle groups
 /// are balanced too, and a negligible load moves nothing.
 const IDLE_RATE: f64 = 5000.0;
 /// Gaps between two nodes' loads, as fractions of the mean load. They start balancing at once,
@@ -28,8 +28,8 @@ const GAP_START: f64 = 0.3;
 const GAP_STOP: f64 = 0.1;
 /// A chain costs several transfers, so it must gain more than one does.
 const GAP_CHAIN: f64 = 0.2;
-/// The cost of holding a replica of a partition, as a fraction of the extra cost of leading it. It
-/// is an estimate. It matters only for a hot partition, whose followers apply its log and serve its
+/// The cost of holding a replica of a Raft group, as a fraction of the extra cost of leading it. It
+/// is an estimate. It matters only for a hot group, whose followers apply its log and serve its
 /// readers.
 const REPLICA_COST: f64 = 0.5;
 /// How long a gap must stay above [`GAP_START`]. One above [`GAP_URGENT`] need only show in two
@@ -37,17 +37,17 @@ const REPLICA_COST: f64 = 0.5;
 const IMBALANCE_DELAY: Duration = Duration::from_secs(4);
 const TRANSFERS_MAX: usize = 32;
 const CHAINS_MAX: usize = 4;
-/// The most leaders that one node is given in one plan. Each transfer delays its partition's
+/// The most leaders that one node is given in one plan. Each transfer delays its Raft group's
 /// requests.
 const TRANSFERS_TO_ONE_MAX: usize = 16;
 
-/// Measures each partition's load, and plans changes of preferred leader.
+/// Measures each Raft group's load, and plans changes of preferred leader.
 #[derive(Debug, Default)]
 pub(super) struct LeaderBalancer {
     measured: Option<Instant>,
     /// Each replica's count of requests at the last poll.
     counts: BTreeMap<(RaftGroupId, NodeId), u64>,
-    /// Requests a second, by partition.
+    /// Requests a second, by Raft group.
     rates: Vec<f64>,
     uneven_since: Option<Instant>,
     /// Whether to balance without waiting for [`IMBALANCE_DELAY`].
@@ -99,8 +99,8 @@ impl LeaderBalancer {
     }
 
     /// Makes the replicas that took over from a demoted node the preferred leaders. A node that is
-    /// only absent stays preferred, except for a hot partition: that one stays with its new leader,
-    /// from which other leaders are then moved away.
+    /// only absent stays preferred, except for a hot Raft group: that one stays with its new
+    /// leader, from which other leaders are then moved away.
     fn follow_takeovers(&self, view: &PlannerView) -> Vec<PlacementChange> {
         let mean = self.rates.iter().sum::<f64>() / view.available.len().max(1) as f64;
         let follow = |(partition, &rate): (u32, &f64)| {
@@ -141,7 +141,7 @@ impl LeaderBalancer {
         }
         let [gap, chain_gap] = [gap, gap.max(GAP_CHAIN)].map(|it| it * total / loads.len() as f64);
 
-        // Move the lightest first, so that a hot partition stays where it is and the others leave
+        // Move the lightest first, so that a hot Raft group stays where it is and the others leave
         // its node.
         weighed.sort_by(|a, b| a.2.total_cmp(&b.2));
         let mut given: BTreeMap<NodeId, usize> = BTreeMap::new();

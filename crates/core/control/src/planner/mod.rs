@@ -65,7 +65,8 @@ impl Planner {
         self.capacities = capacities;
     }
 
-    /// The partitions whose repair or drain a planner would leave waiting, because no node has room.
+    /// The Raft groups whose repair or drain a planner would leave waiting, because no node has
+    /// room.
     pub fn waiting_for_room(
         map: &ClusterMap,
         reports: &ReplicaReports,

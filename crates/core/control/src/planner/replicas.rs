@@ -1,4 +1,4 @@
-//! Moves partitions between copysets. In order of priority, it moves them off nodes that are dead
+//! Moves Raft groups between copysets. In order of priority, it moves them off nodes that are dead
 //! or draining, out of copysets that the ring no longer has, and from fuller nodes to emptier ones.
 //!
 //! Each move of the last kind lowers the sum of the squares of the nodes' replica counts, so
@@ -47,7 +47,7 @@ pub(super) fn plan<'a>(view: &'a PlannerView, room: NodeRoom<'a>) -> Vec<Placeme
     let PlannerView { map, available, .. } = view;
     let size = available.len().min(map.settings.replicas as usize);
     let mut balancer = ReplicaBalancer::new(view, room, map.copysets(available, size));
-    // No partition is ever left with fewer replicas.
+    // No Raft group is ever left with fewer replicas.
     let partitions = || {
         let groups = map.groups().filter(|(group, _)| *group != GroupId::Control);
         groups.filter(|(_, placement)| placement.replicas.len() <= size)
@@ -77,7 +77,7 @@ pub(super) fn plan<'a>(view: &'a PlannerView, room: NodeRoom<'a>) -> Vec<Placeme
     balancer.moves.into_values().collect()
 }
 
-/// The partitions that must leave a node, and that no copyset has room for.
+/// The Raft groups that must leave a node, and that no copyset has room for.
 pub(super) fn waiting_for_room<'a>(view: &'a PlannerView, room: NodeRoom<'a>) -> Vec<GroupId> {
     let PlannerView { map, available, .. } = view;
     let size = available.len().min(map.settings.replicas as usize);
@@ -137,7 +137,7 @@ impl<'a> ReplicaBalancer<'a> {
         }
     }
 
-    /// Takes one partition at a time from the heaviest copyset that has any to give.
+    /// Takes one Raft group at a time from the heaviest copyset that has any to give.
     fn even_out(&mut self, groups: impl Iterator<Item = GroupId>) {
         let mut sources = BTreeMap::<Vec<NodeId>, Vec<GroupId>>::new();
         for group in groups {

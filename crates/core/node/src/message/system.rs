@@ -58,8 +58,9 @@ impl SpeedReport {
 pub(crate) struct Pressure {
     pub short_of: Option<Resource>,
     pub is_at_disk_limit: bool,
-    /// The partitions that must not grow while this node is short of disk, whatever room their other
-    /// replicas have. It keeps their checkpoint files for a peer, or they have no quorum without it.
+    /// The Raft groups that must not grow while this node is short of disk, whatever room their
+    /// other replicas have. It keeps their checkpoint files for a peer, or they have no quorum
+    /// without it.
     pub full_groups: BTreeSet<RaftGroupId>,
     /// The streams that have reached this node's share of their quotas.
     pub full_streams: BTreeSet<StreamId>,

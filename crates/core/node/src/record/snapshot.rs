@@ -14,7 +14,7 @@ pub(crate) struct SnapshotMeta {
     pub applied: LogId,
     pub term_history: TermHistory,
     pub membership: Membership,
-    /// The control group's whole state, which is small. A partition leaves this empty.
+    /// The control group's whole state, which is small. Any other group leaves this empty.
     pub state: Bytes,
 }
 

@@ -150,7 +150,7 @@ impl RaftGroup {
     pub(super) fn election_priority(&self, cx: &Context) -> Vec<NodeId> {
         let mut nodes = cx.replicas(self.group).to_vec();
         // Preferred leaders are assigned round-robin, so this differs between one node's
-        // partitions.
+        // Raft groups.
         let rotation = self.group.data_group().map_or(0, |it| it.0 as usize / nodes.len().max(1));
         if let Some(successors @ [_, ..]) = nodes.get_mut(1..) {
             successors.rotate_left(rotation % successors.len());

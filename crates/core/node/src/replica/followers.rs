@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::wal::{WalRecord, read_record};
 
 /// How many messages of entries from memory may be in flight to one follower. It is enough to gain on
-/// a hot partition.
+/// a hot Raft group.
 const FROM_MEMORY_IN_FLIGHT: usize = 32;
 /// About how many bytes an entry adds to a message besides its payload.
 const ENTRY_BYTES: usize = 16;

@@ -1,7 +1,8 @@
 //! Tracks which voters are keeping up with the leader: what Kafka calls the in-sync replicas.
 //!
 //! Status, speed, promotions, [limits](super::room) and the check of an entry's time depend on this, never the log's safety.
-//! The library's `Progress` has no age, so on an idle partition it shows a follower that was cut off an hour ago as fully caught up.
+//! The library's `Progress` has no age, so on an idle Raft group it shows a follower that was cut
+//! off an hour ago as fully caught up.
 //!
 //! See `journal/health.md`.
 

@@ -16,7 +16,7 @@ use crate::context::{Context, Interval};
 /// An entry is old once it has been applied for one to two of these periods. That is long enough
 /// for a follower with a slow disk to be sent its entries without pacing.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
-/// Old entries are sent in messages of about this size, or larger for a hot partition.
+/// Old entries are sent in messages of about this size, or larger for a hot Raft group.
 pub(super) const MESSAGE_BYTES: usize = 128 << 10;
 const MESSAGE_BYTES_MAX: usize = 1 << 20;
 /// How many messages of entries from the WAL may be in flight to one follower.
@@ -50,7 +50,7 @@ impl LogSamples {
     ///
     /// It is small for most groups, so that hundreds can catch up together without flooding the
     /// follower's node. It holds two periods of the group's writes, or a follower with a long round
-    /// trip would never gain on a hot partition. It also holds a share of a large backlog, because a
+    /// trip would never gain on a hot group. It also holds a share of a large backlog, because a
     /// new leader has no writes until that follower has caught up.
     pub fn read_window(&self, backlog_bytes: usize) -> ReadWindow {
         let bytes = (2 * self.proposed[0]).max(backlog_bytes / BACKLOG_PER_WINDOW);

@@ -4,7 +4,7 @@
 //! - No vote and no acknowledgement is sent before what it promises is synced.
 //! - The library is told that an entry is stable when it is written, and persisted when it is
 //!   synced. Only then does our copy count towards a commit.
-//! - A partition's leader applies what its followers have committed without it, so its own disk
+//! - A leader on a shard applies what its followers have committed without it, so its own disk
 //!   delays no request. Any other entry is applied only once it is synced here.
 //!
 //! See `journal/usual-journey.md`.

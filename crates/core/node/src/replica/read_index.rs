@@ -6,7 +6,8 @@
 //! follower, and the responses set off appends. This one asks only as many voters as a quorum
 //! needs, and changes none of Raft's state.
 //!
-//! A round also checks a partition's leader's time, which stands still while its machine is paused.
+//! A round also checks the time of a leader on a shard, which stands still while its machine is
+//! paused.
 //!
 //! A client can also collect the terms itself. See `journal/one-round-trip-reads.md`.
 

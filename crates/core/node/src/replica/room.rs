@@ -22,7 +22,8 @@ use crate::memory::MemoryBudget;
 use crate::message::{Message, OFFER, Room, StateSummary};
 use crate::{Effect, WorkerId};
 
-/// How long a partition stays in its node's pressure reports once its leader has ceased to need it.
+/// How long a Raft group stays in its node's pressure reports once its leader has ceased to need
+/// it.
 const NEEDED_TTL: Duration = Duration::from_millis(500);
 
 /// A follower at its memory limit takes old entries if it lacks no more than this many, in messages of
@@ -109,9 +110,10 @@ impl RaftGroup {
         }
     }
 
-    /// Has the partition's new data refused if our leader needs us at the disk limit, or on a full disk.
-    /// What room the log has is then kept for elections and deletes. Other nodes may not see why: the
-    /// third replica may be restoring, or be cut off from the leader alone. Call it every Raft tick.
+    /// Has the Raft group's new data refused if our leader needs us at the disk limit, or on a full
+    /// disk. What room the log has is then kept for elections and deletes. Other nodes may not see
+    /// why: the third replica may be restoring, or be cut off from the leader alone. Call it every
+    /// Raft tick.
     pub fn report_if_needed(&self, cx: &mut Context) {
         let is_led = self.leader().is_some() && !self.is_leader();
         if cx.state.limits.lacks_disk()

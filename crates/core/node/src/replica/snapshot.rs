@@ -58,7 +58,7 @@ impl RaftGroup {
         self.raft.mut_store().state = state;
     }
 
-    /// Sets the size of the partition's state, which is sent with each snapshot.
+    /// Sets the size of the Raft group's state, which is sent with each snapshot.
     pub fn set_state_bytes(&mut self, bytes: usize) {
         self.state_bytes = bytes as u64;
     }

@@ -1,4 +1,4 @@
-//! Applies committed entries to a partition's state, which may be ahead of the log or behind it.
+//! Applies committed entries to a Raft group's state, which may be ahead of the log or behind it.
 //!
 //! A checkpoint can be newer than the log, and entries are then skipped until the log has caught
 //! up. The log can also start after the state ends. Entries then wait in a backlog until a snapshot
@@ -20,7 +20,7 @@ use crate::record::{EpochGap, LogEntry, LogId};
 use crate::replica::RaftGroup;
 use crate::{Corrupt, Effect};
 
-/// A partition's state, with the committed entries that cannot be applied to it yet.
+/// A Raft group's state, with the committed entries that cannot be applied to it yet.
 pub(super) struct Applier {
     pub state: RaftGroupState,
     /// Consecutive entries, up to the last that was committed.

@@ -35,8 +35,8 @@ pub(super) struct CheckpointPermits {
 }
 
 impl CheckpointPermits {
-    /// Counts the permits that are not in use. A shard with more partitions has more, because each
-    /// partition is then smaller. A transfer loads a state beside the old one, so all but one must fit
+    /// Counts the permits that are not in use. A shard with more Raft groups has more, because each
+    /// group is then smaller. A transfer loads a state beside the old one, so all but one must fit
     /// in the shard's part of the memory that the node can spare.
     pub fn left<'a>(
         replicas: impl ExactSizeIterator<Item = &'a RaftGroupReplica>,
@@ -302,7 +302,7 @@ impl RaftGroupReplica {
     }
 
     /// Serves a peer's request for a chunk, or takes the answer to ours. Once the whole snapshot
-    /// has arrived, it replaces the partition's state.
+    /// has arrived, it replaces the Raft group's state.
     pub fn receive_transfer(
         &mut self,
         peer: NodeId,

@@ -15,13 +15,13 @@ use crate::local_message::LocalMessage;
 pub(super) struct DropCheck {
     /// The map's version and [`RaftGroupState::name_counts`] at that comparison.
     clear_at: Option<(u64, [usize; 3])>,
-    /// What the partition has dropped and the map names, and since when.
+    /// What the Raft group has dropped and the map names, and since when.
     disputed: (Vec<Collection>, Instant),
 }
 
 impl DropCheck {
-    /// What the partition still holds, though it has been dropped. The map counts only if its
-    /// numbers `agree` with the partition's.
+    /// What the Raft group still holds, though it has been dropped. The map counts only if its
+    /// numbers `agree` with the group's.
     pub fn left_over(
         &mut self,
         state: &RaftGroupState,
@@ -72,8 +72,8 @@ impl DropCheck {
     }
 }
 
-/// Refuses a request for what the partition has dropped. Unless the map has lost that drop, the name
-/// may have been made again since the map that resolved it.
+/// Refuses a request for what the Raft group has dropped. Unless the map has lost that drop, the
+/// name may have been made again since the map that resolved it.
 pub(super) fn refusal(dropped: Collection, cx: &Context) -> NotAttempted {
     let name = || cx.state.map.catalog.collections().find(|it| it.1 == dropped);
     let Some((name, _)) = cx.state.lost_drops.contains(&dropped).then(name).flatten() else {

@@ -121,7 +121,7 @@ pub(crate) fn apply(
     })?)
 }
 
-/// Merges a partition's consecutive events of one stream into one effect, but not into the first
+/// Merges a Raft group's consecutive events of one stream into one effect, but not into the first
 /// `earlier` effects, which are closed. Returns an output of any other kind.
 fn publish(
     output: ApplyOutput,

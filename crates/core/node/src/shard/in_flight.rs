@@ -6,7 +6,7 @@
 //! within twice the budget, or three times if partitions share groups.
 //!
 //! Stuck batches must not block their own home's other batches either (rule 12). One that needs an
-//! overdue partition is admitted only to the first half of the budget, and once the budget is used
+//! overdue group is admitted only to the first half of the budget, and once the budget is used
 //! up, those that were admitted earlier are shed.
 
 use kore_commit::BatchPlan;

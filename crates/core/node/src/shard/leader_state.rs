@@ -1,4 +1,4 @@
-//! The state that a partition's leader holds for one term.
+//! The state that a Raft group's leader holds for one term.
 //!
 //! It connects two-phase commit ([`TxnLeader`]) to the Raft log and to other leaders, and it serves
 //! reads. None of it outlives the term, so a command is only ever proposed in the term in which it

@@ -25,7 +25,8 @@ const HOLD_TIMEOUT: Duration = Duration::from_millis(300);
 #[derive(Default)]
 pub(super) struct Leadership {
     pub state: Option<Box<LeaderState>>,
-    /// The inputs that wait for the partition to have a leader, each with the time that it arrived.
+    /// The inputs that wait for the Raft group to have a leader, each with the time that it
+    /// arrived.
     held: VecDeque<(Instant, LeaderInput)>,
     pub requests: u64,
 }
@@ -187,7 +188,7 @@ impl RaftGroupReplica {
         self.leadership.state.as_ref().map(|it| it.held_reads(&self.applier.state))
     }
 
-    /// Whether we lead, and the batch needs a partition whose votes are overdue.
+    /// Whether we lead, and the batch needs a Raft group whose votes are overdue.
     pub fn would_be_stuck(&self, plan: &BatchPlan) -> bool {
         self.leadership.state.as_ref().is_some_and(|it| it.would_be_stuck(plan))
     }
@@ -212,7 +213,7 @@ impl RaftGroupReplica {
         self.leadership.state.iter_mut().for_each(|it| it.numbering.confirmed = Some(version));
     }
 
-    /// Whether we lead, and our map is not of the partition's history.
+    /// Whether we lead, and our map is not of the Raft group's history.
     pub fn has_foreign_map(&mut self, cx: &Context) -> bool {
         let state = &self.applier.state;
         self.leadership
@@ -260,7 +261,7 @@ impl RaftGroupReplica {
         }
     }
 
-    /// Tells two-phase commit that these partitions have new leaders. Returns whether the replica
+    /// Tells two-phase commit that these Raft groups have new leaders. Returns whether the replica
     /// may now have work for [`Self::process_ready`].
     pub fn on_leaders_changed(
         &mut self,

@@ -1,4 +1,4 @@
-//! Migrates a partition to another shard of the same node, so that a hot partition can have a
+//! Migrates a Raft group to another shard of the same node, so that a hot group can have a
 //! thread nearly to itself. The replica moves as it is, in memory, and no other node can tell. See
 //! `journal/ceding.md`.
 //!
@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::{Effect, LocalReplicaStatus, WalPosition, WorkerId};
 
-/// A partition's replica, on its way from one shard to another.
+/// A Raft group's replica, on its way from one shard to another.
 pub struct Migration {
     replica: Box<RaftGroupReplica>,
     from: WorkerId,
@@ -38,9 +38,9 @@ pub(super) struct MigratingReplica {
 }
 
 impl Shard {
-    /// Chooses a partition and sends it to the shard `to`.
+    /// Chooses a Raft group and sends it to the shard `to`.
     ///
-    /// A partition that started on `to` goes first, because the other nodes have it on that shard
+    /// A group that started on `to` goes first, because the other nodes have it on that shard
     /// too. Next comes the one that relieves this shard most. The busiest stays, because it would
     /// only overload its new shard.
     pub(super) fn migrate_out(&mut self, to: WorkerId, is_overloaded: bool, cx: &mut Context) {
@@ -117,7 +117,7 @@ mod tests {
     use super::*;
     use crate::fixture::{NOW, SHARDS, worker_state};
 
-    /// Once the source has the confirmation, it may trim the log that the partition needs.
+    /// Once the source has the confirmation, it may trim the log that the Raft group needs.
     #[test]
     fn a_shard_retains_the_log_for_a_partition_before_it_confirms_the_migration() {
         let (from, to) = (WorkerId(1), WorkerId(2));

@@ -1,6 +1,6 @@
-//! A shard: a worker that holds the replicas of some of the node's partitions.
+//! A shard: a worker that holds the replicas of some of the node's Raft groups.
 //!
-//! [`Shard::step`] gives each input to its partition's replica, and marks that as ready if it has work.
+//! [`Shard::step`] gives each input to its group's replica, and marks that as ready if it has work.
 //! [`Shard::finish`] then processes each ready replica once, so that the inputs of an iteration
 //! share their log entries and messages.
 //!
@@ -8,13 +8,14 @@
 //!
 //! - `admission` queues it fairly, and sheds load. `in_flight` bounds the bytes of started batches,
 //!   and `vote_window` their number while other leaders are behind.
-//! - `leadership` refuses or holds it, unless this node leads the partition.
+//! - `leadership` refuses or holds it, unless this node leads the group.
 //! - `leader_state` gives a batch to two-phase commit, and a read to `reads`.
 //! - `entry` gathers the resulting commands into log entries, and `applier` applies those that
 //!   commit.
 //!
-//! In the background, `maintenance` starts checkpoints and trims the log, `checkpoints` writes them and exchanges them with peers as snapshots,
-//! `unloading` makes room in memory for such a snapshot, and `migration` moves partitions between shards.
+//! In the background, `maintenance` starts checkpoints and trims the log, `checkpoints` writes them
+//! and exchanges them with peers as snapshots, `unloading` makes room in memory for such a
+//! snapshot, and `migration` moves groups between shards.
 
 mod admission;
 mod applier;
@@ -88,14 +89,14 @@ use crate::{Corrupt, Effect, Envelope, Input, Job, WorkerId, WorkerStatus};
 #[derive(Default)]
 pub(crate) struct Shard {
     replicas: ReplicaTable,
-    /// The partitions that have left for another shard, which has yet to confirm their arrival.
+    /// The Raft groups that have left for another shard, which has yet to confirm their arrival.
     migrating: BTreeMap<RaftGroupId, MigratingReplica>,
-    /// The partitions that were recovered from the disk, and wait for a map that says whether they
+    /// The Raft groups that were recovered from the disk, and wait for a map that says whether they
     /// are ours.
     recovered: BTreeMap<RaftGroupId, RecoveredRaftGroup>,
-    /// The partitions that were discarded while a checkpoint write was still under way.
+    /// The Raft groups that were discarded while a checkpoint write was still under way.
     closing: BTreeSet<RaftGroupId>,
-    /// The partitions that we learned in this iteration to have new leaders.
+    /// The Raft groups that we learned in this iteration to have new leaders.
     new_leaders: BTreeSet<RaftGroupId>,
     admission: AdmissionQueue,
     in_flight: InFlightBudget,
@@ -113,7 +114,7 @@ pub(crate) struct Shard {
     is_halted: bool,
 }
 
-/// A partition's state and Raft log, as rebuilt from its checkpoint and the write-ahead log.
+/// A Raft group's state and Raft log, as rebuilt from its checkpoint and the write-ahead log.
 struct RecoveredRaftGroup {
     applier: Applier,
     log: LogStorage,
@@ -585,12 +586,12 @@ impl Shard {
         }
     }
 
-    /// Opens the partition if it has come to this node, and discards it if it has left.
+    /// Opens the Raft group if it has come to this node, and discards it if it has left.
     fn open_or_discard(&mut self, id: RaftGroupId, cx: &mut Context) {
         let recovered = self.recovered.remove(&id);
         match (cx.holds(id.into()), self.replicas.slot(id)) {
             (_, RaftGroupSlot::Elsewhere(_)) | (true, RaftGroupSlot::Present(_)) => {}
-            // A checkpoint write that is under way must be answered before the partition is opened
+            // A checkpoint write that is under way must be answered before the Raft group is opened
             // again.
             (true, RaftGroupSlot::Vacant) if self.closing.contains(&id) => {}
             (true, RaftGroupSlot::Vacant) => {
@@ -599,7 +600,7 @@ impl Shard {
                 self.replicas.insert(Box::new(RaftGroupReplica::new(recovered, cx)));
             }
             (false, RaftGroupSlot::Vacant) if recovered.is_none() => {}
-            // The map may be from before the partition came here, and ours may be its last copy.
+            // The map may be from before the Raft group came here, and ours may be its last copy.
             (false, RaftGroupSlot::Vacant) if cx.state.disk.may_have_lost_map => {
                 rare!("a damaged node kept a partition that its map lacked");
                 self.recovered.extend(recovered.map(|it| (id, it)));

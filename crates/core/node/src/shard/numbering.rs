@@ -1,10 +1,10 @@
-//! Keeps a leader from reading its partition's numbers of tables and streams by the map of another
+//! Keeps a leader from reading its Raft group's numbers of tables and streams by the map of another
 //! history, in which they mean other things.
 //!
-//! The map and the partition each have the [`Reservations`] of their history.
+//! The map and the Raft group each have the [`Reservations`] of their history.
 //!
 //! - If only the map has one more, the leader logs the map's.
-//! - If only the partition has, the map is behind, and cannot say what has been dropped.
+//! - If only the Raft group has, the map is behind, and cannot say what has been dropped.
 //! - If they conflict, one of the two is from a lost history. The leader serves nothing until it gets
 //!   another map, or the control group's leader confirms this one. It then logs the map's, which
 //!   drops what the lost history had made.
@@ -17,7 +17,7 @@ use tracing::warn;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 
-/// Compares a leader's map with its partition.
+/// Compares a leader's map with its Raft group.
 #[derive(Default)]
 pub(super) struct NumberingCheck {
     /// The version of the map of which the rest is.
@@ -30,7 +30,7 @@ pub(super) struct NumberingCheck {
 }
 
 impl NumberingCheck {
-    /// Whether the partition has the same reservations as the map.
+    /// Whether the Raft group has the same reservations as the map.
     pub fn agrees(&mut self, state: &RaftGroupState, map: &ClusterMap) -> bool {
         if self.map_version != map.version {
             let (reservations, settled) = (map.reservations.clone(), map.settled_reservation());
@@ -39,15 +39,15 @@ impl NumberingCheck {
         state.reservations().last_version() == self.reservations.last_version()
     }
 
-    /// Whether the map and the partition are of different histories.
+    /// Whether the map and the Raft group are of different histories.
     pub fn conflicts(&mut self, state: &RaftGroupState, map: &ClusterMap) -> bool {
         !self.agrees(state, map)
             && (state.reservations().first_missing_from(&self.reservations))
                 .is_some_and(|number| self.has_more(state) || map.names_number_above(number))
     }
 
-    /// Returns the command that makes the partition agree with the map, if it may be proposed. In a
-    /// conflict that takes the control group's word, which this asks for.
+    /// Returns the command that makes the Raft group agree with the map, if it may be proposed. In
+    /// a conflict that takes the control group's word, which this asks for.
     pub fn reconcile(
         &mut self,
         state: &RaftGroupState,

@@ -1,4 +1,4 @@
-//! One partition on one node: its Raft group, its state, and its leader state while it leads.
+//! One Raft group on one node: its Raft log, its state, and its leader state while it leads.
 
 use kore_model::{EventsChange, Instant, LogIndex, NodeId, RaftGroupId};
 use kore_partition::{ApplyOutput, RaftGroupState};
@@ -24,7 +24,7 @@ use crate::replica::{CommittedEntries, RAFT_TICK, RaftGroup};
 use crate::state::LogFill;
 use crate::{Effect, LocalReplicaStatus};
 
-/// This node's replica of one partition.
+/// This node's replica of one Raft group.
 pub(super) struct RaftGroupReplica {
     pub raft: RaftGroup,
     pub applier: Applier,

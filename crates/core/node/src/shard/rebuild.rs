@@ -1,4 +1,4 @@
-//! A partition's part in a rebuild: it makes its state and its log fit together, and lists the
+//! A Raft group's part in a rebuild: it makes its state and its log fit together, and lists the
 //! batches that were under way. The rest is in `replica/recovery/rebuild.rs`.
 
 use std::collections::BTreeSet;
@@ -49,7 +49,7 @@ impl RaftGroupReplica {
         }
     }
 
-    /// Our parts of the batches that depend on the `rebuilt` partitions. If ours is one of those,
+    /// Our parts of the batches that depend on the `rebuilt` Raft groups. If ours is one of those,
     /// that is known only once it has been rebuilt here.
     pub fn unsettled(&self, rebuilt: &BTreeSet<RaftGroupId>) -> Vec<UnsettledPart> {
         match &self.rebuild {

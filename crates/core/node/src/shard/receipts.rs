@@ -2,7 +2,7 @@
 //! limit.
 //!
 //! Such batches are let through then, and each leaves an outcome for the ID window. So a leader
-//! refuses them as busy once their outcomes have grown its partition by its share of an allowance.
+//! refuses them as busy once their outcomes have grown its Raft group by its share of an allowance.
 //! Deletes that free as much as they store are never refused, and outcomes expire by themselves.
 
 use kore_commit::BatchPlan;
@@ -11,7 +11,7 @@ use kore_partition::RaftGroupState;
 
 use crate::context::Context;
 
-/// The least that a partition may grow by, however many the node has.
+/// The least that a Raft group may grow by, however many the node has.
 const ALLOWANCE_MIN: usize = 64 << 10;
 /// About what one outcome takes, besides the few bytes that it has for each part of its batch.
 const OUTCOME_BYTES: usize = 64;
@@ -26,8 +26,8 @@ struct Account {
     /// The sizes of the state and of its outcomes when the account was opened.
     state_bytes: usize,
     outcome_bytes: usize,
-    /// The outcomes that were stored on other partitions, where we cannot measure them, and when they
-    /// will have expired.
+    /// The outcomes that were stored on other Raft groups, where we cannot measure them, and when
+    /// they will have expired.
     away_bytes: usize,
     away_until: Instant,
     /// The size of the state when the first of those was stored.

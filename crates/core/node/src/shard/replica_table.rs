@@ -1,33 +1,33 @@
-//! A shard's replicas, and the shard that has each of the other partitions.
+//! A shard's replicas, and the shard that has each of the other Raft groups.
 //!
-//! Each partition belongs to one shard at a time. Every other shard remembers a shard that the
-//! partition went to, so an input that is forwarded from each to the next reaches it.
+//! Each group belongs to one shard at a time. Every other shard remembers a shard that the
+//! group went to, so an input that is forwarded from each to the next reaches it.
 
 use kore_model::RaftGroupId;
 
 use super::raft_group_replica::RaftGroupReplica;
 use crate::WorkerId;
 
-/// A shard's replicas by partition, with the list of those that have work to do.
+/// A shard's replicas by Raft group, with the list of those that have work to do.
 #[derive(Default)]
 pub(super) struct ReplicaTable {
-    /// The slot of each partition, indexed by its ID.
+    /// The slot of each Raft group, indexed by its ID.
     slots: Vec<RaftGroupSlot>,
     replicas: Vec<Box<RaftGroupReplica>>,
-    /// The partitions that have been marked as ready in this iteration.
+    /// The Raft groups that have been marked as ready in this iteration.
     ready: Vec<RaftGroupId>,
     /// Those that must be processed again when the round ends. Some are listed more than once.
     deferred: Vec<RaftGroupId>,
 }
 
-/// Where a partition is, as far as one shard knows.
+/// Where a Raft group is, as far as one shard knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RaftGroupSlot {
-    /// The partition belongs to this shard, and its replica has this index in `replicas`.
+    /// The Raft group belongs to this shard, and its replica has this index in `replicas`.
     Present(u32),
-    /// The partition belongs to this shard, but the node has no replica of it.
+    /// The Raft group belongs to this shard, but the node has no replica of it.
     Vacant,
-    /// The partition belongs to that shard, or did when we last knew.
+    /// The Raft group belongs to that shard, or did when we last knew.
     Elsewhere(WorkerId),
 }
 
@@ -65,7 +65,7 @@ impl ReplicaTable {
         self.mark_ready(id);
     }
 
-    /// Takes the partition's replica out, if there is one, and leaves `new_slot` in its place.
+    /// Takes the Raft group's replica out, if there is one, and leaves `new_slot` in its place.
     pub fn remove(
         &mut self,
         id: RaftGroupId,
@@ -84,7 +84,7 @@ impl ReplicaTable {
         Some(replica)
     }
 
-    /// Returns the partition's replica, and marks it to be processed at the end of the iteration.
+    /// Returns the Raft group's replica, and marks it to be processed at the end of the iteration.
     pub fn mark_ready(&mut self, id: RaftGroupId) -> Option<&mut RaftGroupReplica> {
         let RaftGroupSlot::Present(at) = self.slot(id) else { return None };
         let replica = &mut self.replicas[at as usize];
@@ -94,7 +94,8 @@ impl ReplicaTable {
         Some(replica)
     }
 
-    /// Visits the partition's replica, if there is one, and marks it as ready if `visit` returns true.
+    /// Visits the Raft group's replica, if there is one, and marks it as ready if `visit` returns
+    /// true.
     #[inline]
     pub fn visit(&mut self, id: RaftGroupId, visit: impl FnOnce(&mut RaftGroupReplica) -> bool) {
         if let RaftGroupSlot::Present(at) = self.slot(id)

@@ -1,4 +1,4 @@
-//! A cache of each partition's leader, for routing two-phase commit messages.
+//! A cache of each Raft group's leader, for routing two-phase commit messages.
 //!
 //! A wrong guess costs one hop, because a follower relays the message to its leader and the answer
 //! corrects the guess. The same hop takes messages around a broken link between two leaders.
@@ -19,13 +19,13 @@ const GUESS_LIFETIME_MIN: Duration = Duration::from_millis(100);
 /// A leader that has lost its quorum finds out in about this long, and stops sending.
 const LEADER_SILENCE_MAX: Duration = Duration::from_millis(500);
 
-/// A shard's best guess at the leader of each partition.
+/// A shard's best guess at the leader of each Raft group.
 #[derive(Debug, Default)]
 pub(super) struct LeaderRoutes {
     routes: HashMap<RaftGroupId, Route>,
     /// When each peer was last found to have stopped.
     down: HashMap<NodeId, Instant>,
-    /// The partitions whose replicas on this node have a leader.
+    /// The Raft groups whose replicas on this node have a leader.
     led: HashSet<RaftGroupId>,
 }
 
@@ -56,7 +56,7 @@ impl LeaderRoutes {
         }
     }
 
-    /// Records that the partition has elected this leader.
+    /// Records that the Raft group has elected this leader.
     pub fn learn(&mut self, group: RaftGroupId, leader: NodeId, cx: &Context) {
         self.routes.insert(group, Route::new(leader, cx.now.instant));
         // Without a replica we would never hear that it has lost its leader again.
@@ -69,7 +69,7 @@ impl LeaderRoutes {
         self.led.remove(&group);
     }
 
-    /// Whether the partition is known to have a leader, however far behind that may be.
+    /// Whether the Raft group is known to have a leader, however far behind that may be.
     pub fn is_led(&self, group: RaftGroupId, now: Instant) -> bool {
         let heard = self.routes.get(&group).and_then(|route| route.heard);
         self.led.contains(&group) || heard.is_some_and(|heard| now - heard < LEADER_SILENCE_MAX)
@@ -92,7 +92,7 @@ impl LeaderRoutes {
     }
 
     /// Returns the guessed leader. The guess first moves on to the next replica if the last message
-    /// went unanswered, or if the node is down or no longer holds the partition.
+    /// went unanswered, or if the node is down or no longer holds the Raft group.
     pub fn choose(&mut self, to: RaftGroupId, unanswered: bool, cx: &Context) -> Option<NodeId> {
         self.route(to, unanswered, cx).map(|route| route.guess)
     }

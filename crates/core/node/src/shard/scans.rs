@@ -283,8 +283,8 @@ fn may_evict(table: TableId, state: &RaftGroupState, cx: &Context) -> bool {
         && !cx.state.map.catalog.ordered_tables.contains(&table)
 }
 
-/// Whether the times in the partition's rows may be far from the true ones. Our node may know better
-/// already, but the rows move only with the log's basis.
+/// Whether the times in the Raft group's rows may be far from the true ones. Our node may know
+/// better already, but the rows move only with the log's basis.
 fn is_time_in_doubt(state: &RaftGroupState, cx: &Context) -> bool {
     cx.state.clock.is_none_or(|clocks| {
         let is_stale =

@@ -20,8 +20,8 @@ const SNAPSHOTS_MAX: usize = 4096;
 /// than a scan with the default lease waits to renew its own.
 const SNAPSHOTS_KEPT: usize = SNAPSHOTS_MAX * 7 / 8;
 const EXPIRY_PERIOD: Duration = Duration::from_secs(1);
-/// What the snapshots of all of a cluster's partitions may take, however small their tables are.
-/// Each partition has its share.
+/// What the snapshots of all of a cluster's Raft groups may take, however small their tables are.
+/// Each group has its share.
 const FLOOR_BYTES: usize = 64 << 20;
 /// A node that has no memory to spare allows only this fraction of that floor.
 const SCARCE_DIVISOR: usize = 16;
@@ -41,7 +41,7 @@ struct Lease {
     period: Duration,
     taken: Instant,
     renewed: Instant,
-    /// Whether it is of this partition alone, so that no other replica needs to hear of a renewal.
+    /// Whether it is of this Raft group alone, so that no other replica needs to hear of a renewal.
     is_local: bool,
 }
 
@@ -67,7 +67,7 @@ impl SnapshotLeases {
         self.leases.entry(key).and_modify(|lease| lease.renewed = now);
     }
 
-    /// Notes that a page was read. Returns whether every partition must now renew the snapshot.
+    /// Notes that a page was read. Returns whether every Raft group must now renew the snapshot.
     pub fn note_read(&mut self, key: SnapshotKey, now: Instant) -> bool {
         let Some(lease) = self.leases.get_mut(&key) else { return false };
         if lease.is_local {

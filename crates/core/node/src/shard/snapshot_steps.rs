@@ -1,4 +1,4 @@
-//! A replica's part in taking a table snapshot of all partitions. [`crate::SnapshotCut`] sends the
+//! A replica's part in taking a table snapshot of all Raft groups. [`crate::SnapshotCut`] sends the
 //! steps, and `journal/table-snapshots.md` has the reasons.
 //!
 //! - A leader logs a Take only directly after the entry that it reported when it paused. That alone

@@ -1,4 +1,4 @@
-//! Fetches a snapshot of a partition, which is a peer's checkpoint file, one chunk at a time. See
+//! Fetches a snapshot of a Raft group, which is a peer's checkpoint file, one chunk at a time. See
 //! `journal/catch-up.md`.
 //!
 //! `shard/checkpoints.rs` has the sender's side, and installs the result.
@@ -6,7 +6,7 @@
 //! The receiver asks for each chunk. So it sets the pace, a lost message costs one chunk, and the
 //! sender keeps no position. Followers are asked before the leader, which has other work.
 //!
-//! - The sender's file grows with the partition's writes, so a transfer must outrun those. It may
+//! - The sender's file grows with the group's writes, so a transfer must outrun those. It may
 //!   always fetch twice what is committed meanwhile, and only the rest counts against the node's rate.
 //! - A sender that sends nothing is replaced, whatever it answers.
 //! - A sender that is near its disk limit may replace its file. If we come back to it after trying the
@@ -149,7 +149,7 @@ impl SnapshotTransfer {
         }
     }
 
-    /// Notes that the partition has committed an entry of this size.
+    /// Notes that the Raft group has committed an entry of this size.
     pub fn note_committed(&mut self, bytes: usize, cx: &Context) {
         let unused_max = 2 * CHUNK_SLICES_MAX * cx.state.config.slice_bytes;
         self.earned = self.earned.min(unused_max) + EARNED_PER_BYTE * bytes;
@@ -230,7 +230,7 @@ impl SnapshotTransfer {
         Some(Duration::from_secs_f64(self.fetched as f64 / rate))
     }
 
-    /// Handles the sender's answer. Returns the partition once the loaded state has reached
+    /// Handles the sender's answer. Returns the Raft group once the loaded state has reached
     /// `index`.
     pub fn receive(
         &mut self,

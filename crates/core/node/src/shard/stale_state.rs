@@ -1,6 +1,6 @@
 //! Keeps the state of a discarded replica from being taken for that of its successor.
 //!
-//! A partition can leave a node and come back, and a recovery or a trusted disk may have begun an
+//! A Raft group can leave a node and come back, and a recovery or a trusted disk may have begun an
 //! epoch from a shorter log in between. Replay meets the old replica's entries first.
 //!
 //! - A state that was built from those entries alone is dropped at the record of the discard.

@@ -28,7 +28,7 @@ impl TearReports {
     }
 }
 
-/// Whether the partition has a torn batch that no operator has cleared.
+/// Whether the Raft group has a torn batch that no operator has cleared.
 pub(super) fn is_torn(state: &RaftGroupState, map: &ClusterMap) -> bool {
     map.tears.is_torn(state.id()) || unrecorded(state, map).is_some()
 }

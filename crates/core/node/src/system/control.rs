@@ -43,8 +43,8 @@ pub(super) struct ControlReplica {
     /// The same for what lay beyond damage.
     pub salvage: Salvage,
     waiting: VecDeque<PendingChange>,
-    /// For each table or stream that is being dropped, the partitions that are known to have logged
-    /// the drop, each with the highest number that it knows.
+    /// For each table or stream that is being dropped, the Raft groups that are known to have
+    /// logged the drop, each with the highest number that it knows.
     drops: BTreeMap<Collection, BTreeMap<RaftGroupId, u32>>,
     /// The term and the version of the last [`MetadataChange::Restore`] that we proposed.
     restored: (Term, u64),
@@ -59,8 +59,8 @@ struct PendingChange {
     token: u64,
     caller: Caller,
     deadline: Instant,
-    /// The name that the change drops. A drop is acknowledged only once no partition can serve that
-    /// name.
+    /// The name that the change drops. A drop is acknowledged only once no Raft group can serve
+    /// that name.
     dropped: Option<Name>,
     /// Such a change is acknowledged only under the site lease, as a batch is.
     reaches_standby: bool,
@@ -195,8 +195,8 @@ impl ControlReplica {
         }
     }
 
-    /// Records which drops a partition has logged, and frees a name once every partition has.
-    /// Partitions repeat their reports until then, so neither a lost proposal nor a new leader
+    /// Records which drops a Raft group has logged, and frees a name once every group has.
+    /// groups repeat their reports until then, so neither a lost proposal nor a new leader
     /// delays that for long.
     pub fn count_drops(
         &mut self,
@@ -219,7 +219,7 @@ impl ControlReplica {
         }
     }
 
-    /// Tells a partition's leader which history is kept, if we lead. If the partition knows a number
+    /// Tells a Raft group's leader which history is kept, if we lead. If the group knows a number
     /// that has yet to be given out, a new poll takes the numbers past it.
     pub fn answer_numbering(
         &mut self,
@@ -353,7 +353,7 @@ impl ControlReplica {
         let mut map = self.map.clone();
         map.skip_to_version(term.0);
         let result = map.apply(proposal);
-        // A new table is refused until the partitions have answered, and only this map asks them.
+        // A new table is refused until the Raft groups have answered, and only this map asks them.
         if map.version > term.0 || (result.is_err() && map.is_reserving_numbers()) {
             self.map = map;
         }
@@ -361,7 +361,8 @@ impl ControlReplica {
     }
 
     /// Proposes the node's map, if we lead and that map is newer than the log's. A map stays
-    /// committed even if the entries that made it are lost, because partitions may have moved by it.
+    /// committed even if the entries that made it are lost, because Raft groups may have moved by
+    /// it.
     fn restore_newer_map(&mut self, cx: &mut Context) {
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
         let restoring = (replica.term(), cx.state.map.version);

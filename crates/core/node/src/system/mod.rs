@@ -227,7 +227,7 @@ impl SystemWorker {
             Input::Start => {
                 self.started = cx.now.instant;
                 let replayed = self.next_map.take().expect("a node starts with a map");
-                // By an older map than their checkpoints', the shards would discard the partitions
+                // By an older map than their checkpoints', the shards would discard the Raft groups
                 // that have come since, and ours may be the last copies.
                 let found = [self.salvaged_map.take(), self.checkpointed_map.take()];
                 let newer = found.into_iter().flatten().max_by_key(|it| it.version);

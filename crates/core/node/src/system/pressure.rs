@@ -32,7 +32,7 @@ const REPORT_TTL: Duration = Duration::from_secs(2);
 pub(super) struct PressureReports {
     /// The resource that this node is short of.
     ours: Option<Resource>,
-    /// Until when each of our [`Pressure::full_partitions`] is listed.
+    /// Until when each of our [`Pressure::full_groups`] is listed.
     full_until: BTreeMap<RaftGroupId, Instant>,
     full_streams: BTreeSet<StreamId>,
     staging_room: StagingRoom,
@@ -73,13 +73,14 @@ impl PressureReports {
         }
     }
 
-    /// A file system that something else has filled holds up no writes, until a partition needs us.
+    /// A file system that something else has filled holds up no writes, until a Raft group needs
+    /// us.
     fn reported(&self, cx: &Context) -> Option<Resource> {
         let is_needed_and_full = cx.state.limits.is_disk_full && !self.full_until.is_empty();
         self.ours.or(is_needed_and_full.then_some(Resource::Disk))
     }
 
-    /// Lists the partition from the next report on.
+    /// Lists the Raft group from the next report on.
     pub fn note_full_group(&mut self, group: RaftGroupId, until: Instant) {
         let latest = self.full_until.entry(group).or_default();
         *latest = until.max(*latest);

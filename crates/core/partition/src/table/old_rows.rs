@@ -18,7 +18,7 @@ use super::row::RowRef;
 /// About what the tree and the allocator add to a saved row's key and value.
 pub(super) const ENTRY_BYTES: usize = 160;
 
-/// Orders a partition's snapshots.
+/// Orders a Raft group's snapshots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Mark(pub u64);
 

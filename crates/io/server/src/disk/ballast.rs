@@ -1,4 +1,4 @@
-//! Owns the room for one rewrite of the largest partition, as a file of allocated blocks.
+//! Owns the room for one rewrite of the largest Raft group, as a file of allocated blocks.
 //!
 //! Only a rewrite frees the waste in a checkpoint file, and it needs room first. Free space cannot be
 //! kept for it, because the log, other checkpoints and other programs all take from that. So a draft
@@ -22,7 +22,7 @@ const NAME: &str = "ballast";
 /// The ballast is sized in this unit, and a disk with less free space than this is full.
 const UNIT_BYTES: u64 = 1 << 20;
 /// How long the ballast must be unwanted before it shrinks. After a start, the shards have said by
-/// then how large their partitions are.
+/// then how large their Raft groups are.
 const SHRINK_AFTER: Duration = Duration::from_secs(10);
 
 /// The file, and how much of it is lent.

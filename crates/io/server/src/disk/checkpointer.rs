@@ -1,9 +1,9 @@
 //! Writes and reads checkpoint files for the shards, and scrubs them in the background. See
 //! `journal/checkpoints.md`.
 //!
-//! All the tasks of a partition go to one thread, so they run in order. The queues need no bound of
-//! their own: a shard has few checkpoints in progress, and each peer asks for few snapshot chunks
-//! at a time.
+//! All the tasks of a Raft group go to one thread, so they run in order. The queues need no bound
+//! of their own: a shard has few checkpoints in progress, and each peer asks for few snapshot
+//! chunks at a time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use crate::halt;
 use crate::os::threads::spawn_background;
 use crate::shared::node::Node;
 
-/// There are several, so that one partition's sync does not delay all the others.
+/// There are several, so that one Raft group's sync does not delay all the others.
 const THREADS: usize = 4;
 /// A shorter pause between slices is not worth a wake-up.
 const PAUSE_MIN: Duration = Duration::from_micros(200);
@@ -60,7 +60,7 @@ impl Checkpointer {
     }
 
     pub fn queue(&self, group: RaftGroupId, task: CheckpointTask) {
-        // The plain remainder would map all of a shard's partitions to one thread.
+        // The plain remainder would map all of a shard's Raft groups to one thread.
         let thread = (group.0 + group.0 / 7) as usize % THREADS;
         self.queues[thread].send((group, task)).expect("the threads run until the end");
     }
@@ -122,7 +122,7 @@ impl CheckpointThread {
     }
 
     fn run_task(&mut self, group: RaftGroupId, task: CheckpointTask) {
-        // A partition's tasks are answered in order.
+        // A Raft group's tasks are answered in order.
         self.end_pause(group);
         let input = match task {
             CheckpointTask::Reserve { bytes } => {
@@ -230,7 +230,7 @@ fn save_map(node: &Node) -> Result<(), Error> {
     node.checkpoints.save_map(map.version, || Worker::encode_map(&map))
 }
 
-/// Reads blocks of complete checkpoints. Damage is reported to the partition's worker.
+/// Reads blocks of complete checkpoints. Damage is reported to the Raft group's worker.
 pub fn read(
     group: RaftGroupId,
     from: Option<CheckpointCursor>,
@@ -244,7 +244,7 @@ pub fn read(
     Some(SnapshotChunk { blocks, next: CheckpointCursor { file, offset } })
 }
 
-/// Tells the partition's worker that its checkpoint is damaged. Any other error stops the node.
+/// Tells the Raft group's worker that its checkpoint is damaged. Any other error stops the node.
 fn report_damage(group: RaftGroupId, error: Error, node: &Node) {
     if !error.is_damage() {
         halt(error);

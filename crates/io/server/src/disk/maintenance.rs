@@ -44,7 +44,7 @@ pub fn log_target(log_bytes: u64) -> u64 {
 }
 
 /// For each worker, the log position before which it needs nothing. One lock covers them all,
-/// because a migrating partition takes its need from one worker to another.
+/// because a migrating Raft group takes its need from one worker to another.
 pub struct TrimPoints(Mutex<Vec<u64>>);
 
 impl TrimPoints {

@@ -4,7 +4,7 @@
 //! - A draft is begun only if the file system holds it, and all that the other drafts have yet to
 //!   write. So every draft that is begun can end.
 //! - Only a draft that is alone may take the node nearer to its limit than it is.
-//! - A node counts as near its limit once its largest partition would hardly fit a second time. So
+//! - A node counts as near its limit once its largest Raft group would hardly fit a second time. So
 //!   new data is refused while a rewrite can still give space back.
 //! - The [`Ballast`] holds the room for that rewrite. Here it counts as free.
 
@@ -21,7 +21,7 @@ use super::ballast::Ballast;
 use super::log_reserve::LogReserve;
 use super::maintenance::FreeSpace;
 
-/// Files are rewritten early once a draft of the largest partition would take the node past this
+/// Files are rewritten early once a draft of the largest Raft group would take the node past this
 /// percentage of its limit.
 const SCARCE_PERCENT: u64 = 80;
 /// A larger log would leave no room for the checkpoints that free it.
@@ -32,7 +32,7 @@ const LOG_LIMIT_MIN: u64 = 1 << 20;
 /// The sizes of the drafts on the disk.
 pub type DraftSizes = BTreeMap<RaftGroupId, u64>;
 
-/// The room that is reserved for drafts, and the room that the largest partition needs.
+/// The room that is reserved for drafts, and the room that the largest Raft group needs.
 pub struct RewriteLedger {
     dir: PathBuf,
     log_bytes: u64,
@@ -56,7 +56,7 @@ struct LedgerState {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RewriteAssessment {
     pub room: RewriteRoom,
-    /// More data would keep the largest partition from being rewritten.
+    /// More data would keep the largest Raft group from being rewritten.
     pub is_near: bool,
 }
 
@@ -85,7 +85,7 @@ impl RewriteLedger {
         measure().saturating_sub(before.max(owned()))
     }
 
-    /// Frees room for a write of the partition's draft. Returns false if there is none for it.
+    /// Frees room for a write of the Raft group's draft. Returns false if there is none for it.
     pub fn lend(&self, group: RaftGroupId, bytes: u64) -> bool {
         self.state.lock().reserved.contains_key(&group) && self.ballast.lock().lend(bytes)
     }
@@ -99,7 +99,7 @@ impl RewriteLedger {
             && file_bytes > needed + needed / 10
     }
 
-    /// Grows the ballast if a partition has outgrown it. Call it before each write to a checkpoint
+    /// Grows the ballast if a Raft group has outgrown it. Call it before each write to a checkpoint
     /// file: between two readings of the gauge, waste could take the room that its rewrite needs.
     pub fn keep_ballast_ahead(&self) {
         let state = self.state.lock();
@@ -204,7 +204,8 @@ impl LedgerState {
     /// `used` and `free` are as they would be without any drafts.
     fn assess(&self, used: u64, limit: u64, free: FreeSpace, log_bytes: u64) -> RewriteAssessment {
         let needed = self.largest_draft();
-        // A smaller partition fits in the file system's reserve, in which writes are refused anyway.
+        // A smaller Raft group fits in the file system's reserve, in which writes are refused
+        // anyway.
         let free_beyond = |margin: u64| needed <= free.reserve || needed + margin <= free.bytes;
         // The log's entries are yet to be added to the files.
         let is_ample =
@@ -244,7 +245,7 @@ mod tests {
         assert!(reserve(1, 90, 160));
     }
 
-    /// The ballast follows the partition's size a moment late.
+    /// The ballast follows the Raft group's size a moment late.
     #[test]
     fn a_lone_rewrite_needs_no_more_room_than_its_state() {
         let mut state = LedgerState { largest: [(WorkerId(1), 320)].into(), ..Default::default() };

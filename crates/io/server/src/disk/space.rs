@@ -18,7 +18,7 @@ use crate::shared::node::Node;
 pub enum SpaceShortage {
     Log,
     Events,
-    /// A write to this partition's file waits for room.
+    /// A write to this Raft group's file waits for room.
     Checkpoint(RaftGroupId),
     /// Free space has fallen into the reserve, though writes still succeed. Refusing batches now
     /// leaves room for elections and for batches in progress.

@@ -2,7 +2,7 @@
 //! See `journal/ceding.md`.
 //!
 //! A shard whose thread is busy and behind first gives connections away, which costs nothing. If
-//! that is not enough, it migrates partitions too, so a hot partition ends up alone. The partitions
+//! that is not enough, it migrates Raft groups too, so a hot group ends up alone. The groups
 //! return once the thread has time to spare.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,12 +15,12 @@ use crate::shared::inbox::Inbox;
 /// A thread whose messages wait less than this is never considered behind.
 const LOW_DELAY_MICROS: u32 = 30;
 /// A thread that works for a smaller share of its time reports no delay. It sheds nothing, and may
-/// take partitions back.
+/// take Raft groups back.
 const BUSY: f64 = 0.6;
 /// The most connections that are given away at one tick. That is enough to shed them all in a
 /// fraction of a second.
 const SHED_MAX: u32 = 16;
-/// A thread must have been far behind for this many ticks before it migrates a partition. It then
+/// A thread must have been far behind for this many ticks before it migrates a Raft group. It then
 /// waits `MIGRATION_GAP_TICKS` before the next.
 const MIGRATE_AFTER_TICKS: u32 = 20;
 const MIGRATION_GAP_TICKS: u32 = 4;
@@ -64,7 +64,7 @@ impl IterationStats {
 pub struct Rebalance {
     /// The shard that should get client connections, and how many.
     pub connections: Option<(&'static Inbox, u32)>,
-    /// An input that lets the shard migrate a partition.
+    /// An input that lets the shard migrate a Raft group.
     pub partition: Option<Input>,
 }
 

@@ -76,7 +76,7 @@ impl WorkerDriver {
         }
     }
 
-    /// Loads the checkpoints of this worker's partitions, or the map that was saved with them.
+    /// Loads the checkpoints of this worker's Raft groups, or the map that was saved with them.
     pub fn load(&mut self, out: &mut OutputBuffers) {
         let (node, id) = (self.node.clone(), self.id);
         if id == WorkerId::SYSTEM
@@ -134,7 +134,7 @@ impl WorkerDriver {
         Caller((self.id.0 as u64) << u32::BITS | index as u64)
     }
 
-    /// Routes a job's response. If its partition has migrated here, the response goes back to the
+    /// Routes a job's response. If its Raft group has migrated here, the response goes back to the
     /// worker that registered the job.
     pub fn reply(&mut self, caller: Caller, mut response: Response, out: &mut OutputBuffers) {
         match WorkerId((caller.0 >> u32::BITS) as usize) {

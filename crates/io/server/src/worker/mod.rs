@@ -4,7 +4,7 @@
 //!   thread runs all the shards.
 //! - `task` is one iteration of a worker, with its `driver`, its sockets and its `outgoing` buffers.
 //! - `cores` gives each busy shard a core to itself.
-//! - `balancer` moves connections and partitions between shards.
+//! - `balancer` moves connections and Raft groups between shards.
 
 pub mod balancer;
 pub mod cores;

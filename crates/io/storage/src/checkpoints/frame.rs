@@ -69,7 +69,7 @@ pub fn encode_header(group: RaftGroupId, start: FramePosition) -> Vec<u8> {
     page
 }
 
-/// Returns the partition and the position of the first frame, from a header's verified contents.
+/// Returns the Raft group and the position of the first frame, from a header's verified contents.
 pub fn decode_header(header: &[u8]) -> Option<(RaftGroupId, FramePosition)> {
     let ((group, file), mut rest) = postcard::take_from_bytes(header).ok()?;
     let salt = rest.try_get_u64_le().unwrap_or(0);

@@ -1,4 +1,4 @@
-//! Checkpoint files, one for each partition. A file holds opaque blocks: a full checkpoint, then
+//! Checkpoint files, one for each Raft group. A file holds opaque blocks: a full checkpoint, then
 //! incremental ones that hold only what has changed.
 //!
 //! - A file counts only up to the end of its last complete checkpoint. Loading truncates whatever a
@@ -33,9 +33,9 @@ use crate::{Disk, Error, File, Result, checksummed, file_number, mirrored};
 pub(crate) const DIRECTORY: &str = "checkpoints";
 pub(crate) const MAP_PATH: &str = "map";
 
-/// The checkpoint files of all of a node's partitions.
+/// The checkpoint files of all of a node's Raft groups.
 ///
-/// Only one thread at a time may load, save or remove a given partition. Any thread may read.
+/// Only one thread at a time may load, save or remove a given group. Any thread may read.
 #[derive(Debug)]
 pub struct Checkpoints {
     disk: Arc<dyn Disk>,
@@ -49,11 +49,11 @@ pub struct Checkpoints {
 
 #[derive(Debug, Default)]
 struct State {
-    /// For each partition, the end of the last complete checkpoint in its file.
+    /// For each Raft group, the end of the last complete checkpoint in its file.
     checkpoint_ends: BTreeMap<RaftGroupId, FramePosition>,
-    /// For each partition, where its next block goes: in its file, or in a draft.
+    /// For each Raft group, where its next block goes: in its file, or in a draft.
     write_positions: BTreeMap<RaftGroupId, WritePosition>,
-    /// For each partition, the number of the last file in which a read found damage.
+    /// For each Raft group, the number of the last file in which a read found damage.
     damaged: BTreeMap<RaftGroupId, u64>,
     /// The highest file number in use.
     last_file: u64,
@@ -118,7 +118,7 @@ impl Checkpoints {
         Ok(())
     }
 
-    /// The partitions that have a file.
+    /// The Raft groups that have a file.
     pub fn groups(&self) -> Vec<RaftGroupId> {
         self.state.lock().checkpoint_ends.keys().copied().collect()
     }
@@ -146,7 +146,7 @@ impl Checkpoints {
         }))
     }
 
-    /// Appends blocks to the partition's file, or to a new file if `starts_new_file` is set.
+    /// Appends blocks to the Raft group's file, or to a new file if `starts_new_file` is set.
     ///
     /// If `ends_checkpoint` is set, the blocks complete a checkpoint, which is durable when the
     /// call returns. After [`Error::Full`], make the same call again, or give a new file up with
@@ -244,7 +244,7 @@ impl Checkpoints {
         read
     }
 
-    /// The size of the complete checkpoints in the partition's file.
+    /// The size of the complete checkpoints in the Raft group's file.
     pub fn file_bytes(&self, group: RaftGroupId) -> u64 {
         self.state.lock().checkpoint_ends.get(&group).map_or(0, |end| end.offset)
     }
@@ -258,7 +258,8 @@ impl Checkpoints {
         drafts.map(|(&group, next)| (group, next.at.offset)).collect()
     }
 
-    /// Deletes the partition's draft, if it has one. If it had, the next save must start a new file.
+    /// Deletes the Raft group's draft, if it has one. If it had, the next save must start a new
+    /// file.
     pub fn remove_draft(&self, group: RaftGroupId) -> Result<()> {
         if self.draft_bytes().contains_key(&group) {
             self.state.lock().write_positions.remove(&group);
@@ -272,8 +273,8 @@ impl Checkpoints {
         unless_full(unless_missing(self.disk.remove_gradually(path)))
     }
 
-    /// Durably deletes the partition's file and its draft. If a power cut brought the file back, it
-    /// could be taken for that of a later replica.
+    /// Durably deletes the Raft group's file and its draft. If a power cut brought the file back,
+    /// it could be taken for that of a later replica.
     pub fn remove(&self, group: RaftGroupId) -> Result<()> {
         let mut state = self.state.lock();
         state.checkpoint_ends.remove(&group);

@@ -26,7 +26,7 @@ pub struct ReusedFiles {
     salt: Option<u64>,
     /// The numbers that the spares had as checkpoint files.
     spares: Vec<u64>,
-    /// The partitions whose files may be longer than what has been written to them.
+    /// The Raft groups whose files may be longer than what has been written to them.
     pub with_slack: BTreeSet<RaftGroupId>,
 }
 
@@ -57,7 +57,7 @@ impl Checkpoints {
         Ok(())
     }
 
-    /// Makes a spare the partition's draft, if there is one, and returns the draft's salt.
+    /// Makes a spare the Raft group's draft, if there is one, and returns the draft's salt.
     pub(super) fn take_spare(&self, group: RaftGroupId) -> Result<Option<u64>> {
         let mut state = self.state.lock();
         let Some((salt, &number)) = state.reused.salt.zip(state.reused.spares.last()) else {
@@ -68,7 +68,8 @@ impl Checkpoints {
         Ok(renamed.map(|()| salt))
     }
 
-    /// Keeps or deletes the replaced file `number`, which now has the name of the partition's draft.
+    /// Keeps or deletes the replaced file `number`, which now has the name of the Raft group's
+    /// draft.
     pub(super) fn retire(&self, group: RaftGroupId, number: u64) -> Result<()> {
         let (path, mut state) = (draft_path(group), self.state.lock());
         if state.reused.salt.is_some()

@@ -2,7 +2,7 @@
 //!
 //! The backup asks each leader where its log ends, and then has each append a Cut if it still ends
 //! there. Nothing pauses, so this also shows that safety does not depend on the pause. Once every
-//! partition is cut, the states are restored with no message in flight, and run to the end.
+//! Raft group is cut, the states are restored with no message in flight, and run to the end.
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -33,9 +33,9 @@ struct State {
     /// The outcomes that callers had when the backup began.
     acknowledged: Vec<Option<FinalOutcome>>,
     log_ends: BTreeMap<RaftGroupId, (Term, u64)>,
-    /// Each partition as it will be restored, with its events.
+    /// Each Raft group as it will be restored, with its events.
     cuts: BTreeMap<RaftGroupId, RaftGroupCut>,
-    /// `None` until every partition has been cut.
+    /// `None` until every Raft group has been cut.
     is_sound: Option<bool>,
 }
 
@@ -203,7 +203,7 @@ fn one_batch(faults: u8) -> Scenario {
     Scenario::new(2, faults).send(0, 1, "if order@1 absent, put order@1 paid, emit paid@0")
 }
 
-/// They share no partition, so no message between partitions says that one came first.
+/// They share no Raft group, so no message between groups says that one came first.
 fn two_unrelated_batches() -> Scenario {
     Scenario::new(2, 1).send(0, 0, "emit paid@0").send(1, 1, "put shipped@1 yes")
 }

@@ -34,7 +34,7 @@ struct Scenario {
     faults: u8,
     /// For the copies that are sent at the start.
     timeout: Option<Duration>,
-    /// Whether partition 0 starts with a deposed leader beside its own.
+    /// Whether Raft group 0 starts with a deposed leader beside its own.
     has_deposed: bool,
     /// What can come of running the batches one at a time.
     serial: HashSet<Outcome>,
@@ -47,7 +47,7 @@ impl Scenario {
         Self { partitions, faults: faults + extra, ..Self::default() }
     }
 
-    /// A batch, with the partition that remembers its ID.
+    /// A batch, with the Raft group that remembers its ID.
     fn send(mut self, home: u32, id: u32, parts: &str) -> Self {
         let id = GeneratedId::new(Timestamp(0), PartitionId(id), self.batches.len() as u64);
         let batch = notation::batch(parts).expect("the batch is well formed");
@@ -60,7 +60,7 @@ impl Scenario {
         self.copy_to(home)
     }
 
-    /// Has the last batch, and its retries, coordinated by another partition's leader.
+    /// Has the last batch, and its retries, coordinated by another Raft group's leader.
     fn via(mut self, coordinator: u32) -> Self {
         *self.coordinators.last_mut().expect("a batch is sent") = Some(RaftGroupId(coordinator));
         self

@@ -35,7 +35,7 @@ pub enum Promise {
     /// Outcomes, values and the order of events are those of running the batches one at a time.
     Serializable,
     /// With no faults, the oldest batch needs only one attempt. It is the first that is sent to
-    /// partition 0.
+    /// Raft group 0.
     TheOldestNeverAborts,
     /// With no faults, all batches finish before any could time out.
     NoWaitsInACycle,

@@ -1,4 +1,4 @@
-//! The batches that the model runs. `send` takes a home, the ID's partition and the parts.
+//! The batches that the model runs. `send` takes a home, the ID's Raft group and the parts.
 
 use std::time::Duration;
 

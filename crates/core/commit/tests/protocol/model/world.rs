@@ -134,7 +134,7 @@ impl World {
         self.drain_outputs();
     }
 
-    /// Has the partition's deposed leader resign, if it has one.
+    /// Has the Raft group's deposed leader resign, if it has one.
     pub fn resign_deposed(&mut self, group: RaftGroupId) {
         if self.cluster.leaders.contains_key(&LeaderId::Deposed(group)) {
             self.cluster.resign(group);

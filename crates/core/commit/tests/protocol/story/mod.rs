@@ -1,4 +1,4 @@
-//! Runs the stories in `tests/stories`, each on a fresh cluster of four partitions.
+//! Runs the stories in `tests/stories`, each on a fresh cluster of four Raft groups.
 //!
 //! Every step prints what clients see: replies and events. `deliver`, `drop` and `commit` also
 //! print the messages or commands that they handled.

@@ -13,7 +13,7 @@ use crate::cluster::LeaderId;
 
 #[derive(goldenscript::Command)]
 pub enum Step {
-    /// Sends a batch to a leader, whose partition is its home. A name that was used before keeps
+    /// Sends a batch to a leader, whose Raft group is its home. A name that was used before keeps
     /// its request ID.
     Send {
         name: String,
@@ -58,7 +58,7 @@ pub enum Step {
     Repeat(String),
     /// Keeps such messages in the network until `heal`.
     Hold(Vec<String>),
-    /// Takes a partition's majority away until `heal`.
+    /// Takes a Raft group's majority away until `heal`.
     Stall(LeaderName),
     Heal,
 
@@ -87,7 +87,7 @@ pub enum Step {
     Stats,
 }
 
-/// `p0` is the leader of partition 0, and `old-p0` the one that it deposed.
+/// `p0` is the leader of Raft group 0, and `old-p0` the one that it deposed.
 #[derive(Clone, Copy)]
 pub struct LeaderName(pub LeaderId);
 

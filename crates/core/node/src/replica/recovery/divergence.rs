@@ -222,7 +222,7 @@ impl RaftGroup {
         self.raft.become_follower(first_term(next).0 + offset, INVALID_ID);
     }
 
-    /// Begins an epoch if the partition was restored from a backup, and has had no election since.
+    /// Begins an epoch if the Raft group was restored from a backup, and has had no election since.
     /// The old cluster went on after the cut, and so may an earlier restore have.
     pub(in crate::replica) fn begin_epoch_if_restored(&mut self, cx: &Context) {
         let last = self.last_log_id();
