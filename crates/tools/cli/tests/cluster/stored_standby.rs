@@ -1,21 +1,25 @@
 //! An earlier release's standby goes on in its directory under this one, and is promoted whole.
 
 use std::fs;
+use std::path::Path;
 
 use kore_local::{Cluster, Options};
 use kore_stored::{BACKUPS, STANDBY, Shell, StoredStandby};
+use test_each_file::test_each_path;
 
 use crate::backup_follow::{Running, Store};
 use crate::standby::standby;
-use crate::stored_data::{archive, start_old, unpack_for};
+use crate::stored_data::{start_old, unpack_for};
 use crate::support::command::command;
 use crate::support::{Kore, until};
 
+test_each_path! { #[tokio::test] async in "crates/testing/stored/standby" as an_earlier_releases_standby_follows_the_upgrade_and_is_promoted_whole => upgrade }
+test_each_path! { #[tokio::test] async in "crates/testing/stored/standby" as an_earlier_releases_standby_is_promoted_whole_at_that_releases_last_restore_point => lose_site }
+
 /// `promote` gets the first site, which is stopped. Returns the second, once that has been checked.
-async fn take_over(promote: impl AsyncFnOnce(&mut Cluster, &Store)) -> Cluster {
+async fn take_over(archive: &Path, promote: impl AsyncFnOnce(&mut Cluster, &Store)) -> Cluster {
     let options = || Options { flags: vec!["--single-node".into()], ..Kore::options(1) };
-    let (mut first, stored): (_, StoredStandby) =
-        unpack_for(&archive("standby/5e9d2a8b"), options());
+    let (mut first, stored): (_, StoredStandby) = unpack_for(archive, options());
     // That release wrote no marker, so its manifests must do.
     let store = Store(tempfile::tempdir().unwrap());
     let (dir, address) = (first.dir().join(STANDBY), &stored.address);
@@ -38,10 +42,9 @@ async fn take_over(promote: impl AsyncFnOnce(&mut Cluster, &Store)) -> Cluster {
     second
 }
 
-#[tokio::test]
-async fn an_earlier_releases_standby_follows_the_upgrade_and_is_promoted_whole() {
+async fn upgrade(archive: &Path) {
     let _room = Kore::room().await;
-    let mut second = take_over(async |first, store| {
+    let mut second = take_over(archive, async |first, store| {
         start_old(first);
         let follow = format!("backup follow {} --servers {}", store.location(), first.address(0));
         let _follower = Running::start(command(&follow));
@@ -56,9 +59,10 @@ async fn an_earlier_releases_standby_follows_the_upgrade_and_is_promoted_whole()
     assert!(row.contains(r#""value":"yes""#), "{row}");
 }
 
-#[tokio::test]
-async fn an_earlier_releases_standby_is_promoted_whole_at_that_releases_last_restore_point() {
+async fn lose_site(archive: &Path) {
     let _room = Kore::room().await;
-    take_over(async |_, store| _ = standby(store, "promote", "--yes --site-is-stopped").text())
-        .await;
+    take_over(archive, async |_, store| {
+        _ = standby(store, "promote", "--yes --site-is-stopped").text()
+    })
+    .await;
 }
