@@ -9,7 +9,7 @@ All is for three replicas, and is argued unless it names a prototype or a test.
 |---|---|---|
 | A majority's disks do not forget, and a sync is honest. | Old copies on all voters look like a power cut at the moment of the copies, after which the cluster must serve. | `a_learner_that_has_what_all_old_voters_lack_reports_it_and_can_be_recovered_from` |
 | No machine is resumed from a snapshot of its memory without a sign. | Kore sees a resume by its peers, its clocks or `/dev/vmclock0`. With no sign, the node has the same memory, disk and messages as one that was only paused. | `a_resume_that_leaves_no_sign_loses_only_the_writes_since_its_snapshot` |
-| An operator's `trust-disk`, `recover`, `init`, `standby forget` or `--site-is-stopped` is true. | The nodes hear the same from a dead peer as from one that is cut off. | the fault scenarios `trust-disk` and `lost-majority` |
+| An operator's `trust-disk`, `recover`, `init`, `standby forget`, `--site-is-stopped` or `--no-other-promoted` is true. | The nodes hear the same from a dead peer as from one that is cut off. | the fault scenarios `trust-disk` and `lost-majority` |
 | Most wall clocks are right when the cluster is founded, and the monotonic clocks do not run fast on most of the machines. | There is no other source of time. | `one_fast_clock_of_three_ends_no_key_early` |
 | Clocks that are called synchronised, or are accepted, were right at both ends of a stop. | A weekend with right clocks reads the same as a second with fast ones. | `no_request_id_ends_early_even_if_every_kernel_lies` |
 | No majority of a partition's machines is paused with all its clocks. | Those machines see the same as running ones whose peers have failed. | `a_pause_of_all_machines_prolongs_a_key_by_no_more_than_the_pause`, `commit_time_is_early_by_no_more_than_a_pause_of_leader_and_follower` |

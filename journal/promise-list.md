@@ -301,7 +301,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 207. A fenced cluster commits nothing more, even after a restart. It refuses each new batch with a reason that names the standby, and its status shows the fence. It serves no reads, and is not ready. *(second-site, A planned switch)*
 208. No key expires on a fenced cluster, so a timer fires only on the standby. A get or a scan of an overdue key fails there. *(second-site, A planned switch)*
 209. If the fence does not come within `--wait`, `promote` fails and its request stays, to be run again or withdrawn by `cancel`. Only a `follow` with `admin:backup` can fence. *(second-site, A planned switch; Setting it up)*
-210. `promote --site-is-lost` prints a time, and the standby has every batch that was acknowledged before then. From then on the first cluster serves nothing, even if it is only cut off. It is fenced once its `follow` reaches both it and the store, and the backup then has what the standby lacks. *(second-site, The first site is lost)*
+210. `promote --site-is-lost` prints a time, and the standby has every batch that was acknowledged before then. From then on the first cluster serves nothing, even if it is only cut off. Of several locations, only one is promoted without `--no-other-promoted`. It is fenced once its `follow` reaches both it and the store, and the backup then has what the standby lacks. *(second-site, The first site is lost)*
 211. `standby run` succeeds only at the promotion. A promotion while it copies again, after its restart or a gap, loses no more. It deletes only what it wrote itself. *(second-site, Setting it up)*
 212. The same steps, with a new location, switch back. *(second-site, The way back)*
 

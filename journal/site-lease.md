@@ -48,7 +48,7 @@ A request may begin under the lease and end after it, as in a node that was paus
 | A machine restarts | It keeps its token and its seat, and reads the store before it renews. So it cannot start in an outage of the store. |
 | A machine gets a new directory | It takes the next seat. The old one counts until `follow` has told every node. |
 | Two standbys at one location | Only the first renews. Only one is promoted, by an object that is written once. Both used to be. |
-| Two locations | The site needs both leases, so either promotion stops it. Nothing stops an operator from promoting both, since they share no store. |
+| Two locations | The site needs both leases, so either promotion stops it. They share no store, so only the first in the map is promoted with no operator's word. See below. |
 | A grant, `follow` or a machine is delayed or paused | The ticket is as old as before. |
 | `follow` has only `read:backup`, or a node was down all along | No terms are obeyed, so `promote` needs a fence or an operator's word. `standby run` warns. |
 | An upgraded cluster has a standby | Its map says so and names no lease, which counts as ended. `follow` makes a lease from the old mark, if the standby has not. |
@@ -57,9 +57,18 @@ A request may begin under the lease and end after it, as in a node that was paus
 ## What it assumes
 
 - The clocks' rates differ by under a tenth, and no node is paused with its monotonic clock.
-- No standby's directory is copied while it runs. The copy would have the same seat.
-- Nobody promotes between `forget` with no location and the next time that `follow` reads the store. The store was away, so it still says that the terms are obeyed.
-- A node's map does not go back to before the terms while `follow` is away, as it can by `recover`.
+- No two copies of a standby's directory run. They would have the same seat. Nor is a location copied: a request in a replica of the bucket stops nobody.
+- Nobody promotes between `forget` with no location and the next time that `follow` has reached the store and every node. The store was away, so it still says that the terms are obeyed.
+  No rule exists: the command is for a site that reaches neither the store nor the standby, so neither can hear of it.
+- No node goes back to a disk from before the terms. `recover` alone does not take them back: every node had them, and the control group's leader logs its node's map if that is newer.
+
+## Several locations
+
+At first two locations could both be promoted, even by two planned switches that each said that nothing was lost. The map is all that they share, and it orders the leases and the fences.
+A location has a *rival* if the map's first lease or first fence is another's. `follow` stores that with the obeyed terms and with each fenced point, and `promote` then refuses without `--no-other-promoted`.
+
+Two locations cannot both decide with no rival. The first lease stays first until its location is forgotten, which deletes its record and refuses during a promotion. The first fence stays first until its promotion is cancelled.
+A lease that comes after a fence has that fence for its rival. Letting a cluster have only one lease would be less code, but a second standby could then take over from a cut-off site only once that was switched off.
 
 ## Revoked tokens
 
@@ -73,3 +82,15 @@ Comparing with a later backup was not built: the case that matters has none.
 Of its first 600 seeds, one found a site that stopped in an outage of the store. A renewal waited 2 s for a lost message, half of that test's lease. It now waits an eighth of the lease at most.
 
 The promise check paused `follow` seconds after the standby had started, and the site stopped. A node learned the number of the standby's nodes only from `follow`, and ignored its grants until then. A grant now has that number.
+
+## A second reading
+
+It found three faults: [two locations were both promoted](bugs/bug-6150-two-locations-both-promoted.md), [a refused `forget` could not be repeated](bugs/bug-6151-forget-cannot-be-repeated.md), and [a standby exited in an outage of the store](bugs/bug-6152-standby-exits-in-an-outage.md).
+
+These held, on three processes with a writer whose answers were recorded:
+
+- With `follow` paused, a node was added and no write failed. After a lost site's promotion, no batch was acknowledged and the open tails over gRPC, HTTP and Kafka got no event.
+  The command, HTTP and `kcat` were refused every read and write, also after a restart of all nodes and after `recover` down to one node. The lists of tables and streams still answer.
+- The store's directory vanished for 28 s and a node restarted, with a lease of 8 s. No write failed. A planned switch of a site whose lease had ended lost nothing.
+- A secured site restarted whole with no `follow`, and served. The promoted standby listed a token that had been revoked since its cut.
+- An upgrade from cluster version 7 with a running standby, by the changelog's steps, and then a lost site's promotion with the default lease.

@@ -717,3 +717,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-6101-fast-clock-gives-an-id-up](bug-6101-fast-clock-gives-an-id-up.md) | `forget ids` let a fast clock's short ID run twice. | The order counts from the newest first send. | Fixed. |
 | [bug-6102-future-date-stores-an-abort](bug-6102-future-date-stores-an-abort.md) | A first send far in the future stored an abort until then. | It is refused, whatever the votes. | Fixed. |
 | [bug-6103-committed-event-retried-for-ever](bug-6103-committed-event-retried-for-ever.md) | The Rust processor retried for ever an event that had committed unseen. | Each retry rereads the committed offset. | Fixed. |
+| [bug-6150-two-locations-both-promoted](bug-6150-two-locations-both-promoted.md) | The standbys of two locations are both promoted. | Only the first location in the map needs no operator's word. | Fixed. |
+| [bug-6151-forget-cannot-be-repeated](bug-6151-forget-cannot-be-repeated.md) | A refused `standby forget` cannot be repeated. | The location keeps every lease's ID. | Fixed. |
+| [bug-6152-standby-exits-in-an-outage](bug-6152-standby-exits-in-an-outage.md) | A standby exits in an outage of the store. | It renews until the store is back. | Fixed. |

@@ -16,7 +16,7 @@ pub struct StandbyState {
     pub exists: bool,
     /// The map's side of the fence. Each Raft group has its own, which stops the commits.
     fenced_for: Vec<PromotionId>,
-    /// The lease of each location that has a standby. A node serves only while it holds them all.
+    /// The lease of each location that has a standby, oldest first. A node serves only while it holds them all.
     #[serde(default)]
     pub leases: Vec<SiteLeaseTerms>,
 }
@@ -75,6 +75,13 @@ impl StandbyState {
 
     pub fn lease(&self, id: SiteLeaseId) -> Option<&SiteLeaseTerms> {
         self.leases.iter().find(|it| it.id == id)
+    }
+
+    /// Whether another location took its lease or raised its fence before the one that has these.
+    /// That one may be promoted with no word to this, since the two share no store.
+    pub fn has_rival(&self, lease: Option<SiteLeaseId>, fence: Option<PromotionId>) -> bool {
+        self.leases.first().is_some_and(|it| Some(it.id) != lease)
+            || self.fenced_for.first().is_some_and(|&it| Some(it) != fence)
     }
 
     /// Whether the standby may be serving, for all that a node knows whose leases last until `lease_ends`.

@@ -57,6 +57,8 @@ pub enum Error {
     Promoted,
     #[error("a promotion has been asked for at that location, so its standby may be serving")]
     Promoting,
+    #[error("the old cluster has an earlier standby at another location, which may be promoted")]
+    OtherLocation,
     #[error("a standby with other flags has been promoted from that location, and may be serving")]
     OtherPromoted,
     #[error(

@@ -22,21 +22,25 @@ const PERIOD_MAX: Duration = Duration::from_secs(2);
 /// A silent node must not use up the others' leases.
 const LEASE_TIMEOUT: Duration = Duration::from_millis(700);
 
-/// Tells a cluster that it needs this site lease no more, or none at all. Returns how many it still needs.
+/// Tells a cluster that it needs these site leases no more, or none at all. Returns how many it still needs.
 pub async fn forget_standby(
     source: &impl Source,
     map: Arc<ClusterMap>,
-    lease: Option<SiteLeaseId>,
+    leases: Option<&[SiteLeaseId]>,
     stall_timeout: Duration,
 ) -> Result<usize, Error> {
     let options = Options { stall_timeout, ..Options::new("") };
     let session = Session::new(source, map, &options);
     let deadline = session.deadline();
-    let change = lease.map_or(StandbyChange::Exists(false), StandbyChange::ForgetLease);
+    let changes = leases.map_or(vec![StandbyChange::Exists(false)], |leases| {
+        leases.iter().copied().map(StandbyChange::ForgetLease).collect()
+    });
     loop {
-        session.change_standby(&change).await?;
+        for change in &changes {
+            session.change_standby(change).await?;
+        }
         let standby = &session.latest_map().await?.standby;
-        if standby.has(&change) {
+        if changes.iter().all(|it| standby.has(it)) {
             return Ok(standby.leases.len());
         }
         session.pause(deadline, "the control group has no leader").await?;
@@ -99,7 +103,8 @@ impl<S: Source> Session<'_, S> {
             .await;
         let map = self.map();
         let addresses = map.nodes().map(|(_, it)| it.address.clone()).collect();
-        let site = LeasedSite { cluster: map.cluster, addresses, terms };
+        let has_rival = map.standby.has_rival(Some(lease.id), None);
+        let site = LeasedSite { cluster: map.cluster, addresses, terms, has_rival };
         // A node that is not in this map begins with a later one, which has the terms too.
         if map.standby.has(&StandbyChange::RequireLease(site.terms.clone()))
             && repository.leased_site(lease).await?.as_ref() != Some(&site)

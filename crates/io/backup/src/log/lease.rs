@@ -3,6 +3,7 @@
 //! ```text
 //! log/standby/lease                   its ID and length
 //! log/standby/lease-ID/obeyed         every node of the first site has these terms in its map
+//! log/standby/lease-ID/forgotten      keeps the ID, in case the cluster has yet to forget it
 //! log/standby/lease-ID/renewers       the one standby whose machines may renew it
 //! log/standby/lease-ID/N-H            the token of the Hth directory to renew it for that standby's node N
 //! log/standby/lease-ID/N-H-stopped-S  that directory renews nothing while step S is the last
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use kore_control::{ClusterId, Seat, SiteLeaseId, SiteLeaseTerms};
+use kore_model::Name;
 use object_store::path::Path;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,9 @@ pub struct LeasedSite {
     pub cluster: ClusterId,
     pub addresses: Vec<String>,
     pub(super) terms: SiteLeaseTerms,
+    /// Whether the map had [a rival](kore_control::StandbyState::has_rival) of this location.
+    #[serde(default)]
+    pub(super) has_rival: bool,
 }
 
 /// The standby whose machines may renew a lease.
@@ -66,7 +71,7 @@ impl SiteLease {
     }
 
     pub(super) fn path(self, name: &str) -> Path {
-        Path::from_iter([ROOT, "standby", &format!("lease-{:016x}", self.id.0), name])
+        path_of(self.id, name)
     }
 
     pub(super) fn seat_path(self, Seat { node, holder }: Seat) -> Path {
@@ -85,19 +90,26 @@ impl Repository {
         self.write_once(&mark_path(), "follows".into()).await.map(|_| lease)
     }
 
-    /// Undoes that, and returns the lease unless its record was damaged or missing. It refuses during a promotion.
-    pub async fn remove_standby(&self) -> Result<Option<SiteLease>, Error> {
+    /// Undoes that, and returns every lease that the location has had. It refuses during a promotion.
+    pub async fn remove_standby(&self) -> Result<Vec<SiteLeaseId>, Error> {
         let require_no_promotion = async || match self.promotion().await? {
             Some(promotion) if promotion.ends_lease() => Err(Error::Promoting),
             _ => Ok(()),
         };
         require_no_promotion().await?;
-        let lease = self.unless_damaged(self.site_lease().await)?.flatten();
-        for path in [mark_path(), lease_path()].into_iter().chain(lease.map(|it| it.path(OBEYED))) {
+        if let Some(lease) = self.unless_damaged(self.site_lease().await)?.flatten() {
+            self.write(&lease.path("forgotten"), "forgotten").await?;
+        }
+        // This comes before the deletions, so it has no lease that a new standby makes afterwards.
+        let names = self.directories(Some(&Path::from_iter([ROOT, "standby"]))).await?;
+        let id = |name: &Name| u64::from_str_radix(name.strip_prefix("lease-")?, 16).ok();
+        let leases = Vec::from_iter(names.iter().filter_map(id).map(SiteLeaseId));
+        let records = leases.iter().map(|&id| path_of(id, OBEYED));
+        for path in [mark_path(), lease_path()].into_iter().chain(records) {
             self.delete_all([path]).await?;
         }
         // A promotion that has just read the lease relies on it.
-        require_no_promotion().await.map(|()| lease)
+        require_no_promotion().await.map(|()| leases)
     }
 
     pub(super) async fn add_lease(&self, wanted: SiteLease) -> Result<SiteLease, Error> {
@@ -139,10 +151,21 @@ impl Repository {
         try_join_all((0..renewers.map_or(0, |it| it.nodes)).map(holders)).await
     }
 
-    /// How long the first site may still serve, from the end of this call. The request must be stored as `step`.
-    pub(super) async fn lease_left(&self, step: u32) -> Result<LeaseWait, Error> {
-        let Some(lease) = self.site_lease().await? else { return Ok(LeaseWait::NoLease) };
-        let Some(site) = self.leased_site(lease).await? else { return Ok(LeaseWait::NoLease) };
+    /// The location's lease, if the first site obeys it.
+    pub(super) async fn obeyed_lease(&self) -> Result<Option<(SiteLease, LeasedSite)>, Error> {
+        let lease = self.unless_damaged(self.site_lease().await)?.flatten();
+        let Some(lease) = lease else { return Ok(None) };
+        Ok(self.leased_site(lease).await?.map(|site| (lease, site)))
+    }
+
+    /// How long the first site may still serve, from the end of this call. The request must have been
+    /// stored as `step` before `site` was read.
+    pub(super) async fn lease_left(
+        &self,
+        lease: SiteLease,
+        site: &LeasedSite,
+        step: u32,
+    ) -> Result<LeaseWait, Error> {
         // A volume that is unmounted for a moment hides a seat.
         let seats = self.seats(lease).await?;
         self.confirm(&Claim::path()).await?;
@@ -167,6 +190,10 @@ impl Repository {
 
 pub(super) const RENEWERS: &str = "renewers";
 const OBEYED: &str = "obeyed";
+
+fn path_of(lease: SiteLeaseId, name: &str) -> Path {
+    Path::from_iter([ROOT, "standby", &format!("lease-{:016x}", lease.0), name])
+}
 
 fn mark_path() -> Path {
     Path::from_iter([ROOT, "standby", "follows"])

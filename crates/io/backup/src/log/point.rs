@@ -36,6 +36,9 @@ pub(super) struct Point {
     pub fence: Option<FenceChange>,
     /// Whether the previous point and the map had the same `fence`. The batches that were in flight then have had time to end.
     pub is_final: bool,
+    /// Whether the map had [a rival](kore_control::StandbyState::has_rival) of the promotion that `fence` raises.
+    #[serde(default)]
+    pub has_rival: bool,
     /// Its [`Metadata`], which an earlier point may have stored.
     pub metadata: Slice,
     pub groups: Vec<GroupLog>,

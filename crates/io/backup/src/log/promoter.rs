@@ -1,7 +1,7 @@
 //! What `kore standby promote` does to the [record](super::promotion). Its caller has the clock, and waits.
 //!
 //! It decides only once the first site has stopped: by a fence, by the end of its [lease](super::lease), or
-//! on an operator's word.
+//! on an operator's word. Of several locations, only the first decides with no word that the others have not.
 //!
 //! A decision cannot be undone, so the cut is checked first. A planned switch also checks before its
 //! request, so that damage stops no cluster, and little is left to read while the fence is up.
@@ -39,6 +39,7 @@ pub struct Promoter {
     lease_ends: Option<Instant>,
     /// Whether the first site serves no more, even with no fence.
     has_site_stopped: bool,
+    are_others_unpromoted: bool,
 }
 
 impl Promoter {
@@ -58,12 +59,22 @@ impl Promoter {
             checked: CheckedObjects::default(),
             lease_ends: None,
             has_site_stopped: false,
+            are_others_unpromoted: false,
         }
     }
 
     /// Takes an operator's word that no node of the first site runs, or will again.
     pub fn with_site_stopped(self, has_site_stopped: bool) -> Self {
         Self { has_site_stopped, ..self }
+    }
+
+    /// Takes an operator's word that no other location's standby has been promoted, or will be.
+    pub fn with_others_unpromoted(self, are_others_unpromoted: bool) -> Self {
+        Self { are_others_unpromoted, ..self }
+    }
+
+    fn check_rival(&self, has_rival: bool) -> Result<(), Error> {
+        if has_rival && !self.are_others_unpromoted { Err(Error::OtherLocation) } else { Ok(()) }
     }
 
     /// Says how much of a lost site's lease is left. Repeat it after the request, until that is nothing.
@@ -77,7 +88,11 @@ impl Promoter {
             if last != Some(Promotion::Requested(self.id)) {
                 return Ok(LeaseWait::Renewed);
             }
-            match self.repository.lease_left(number).await? {
+            let Some((lease, site)) = self.repository.obeyed_lease().await? else {
+                return Ok(LeaseWait::NoLease);
+            };
+            self.check_rival(site.has_rival)?;
+            match self.repository.lease_left(lease, &site, number).await? {
                 LeaseWait::Left(left) => self.lease_ends = Some(now() + left),
                 other => return Ok(other),
             }
@@ -116,6 +131,11 @@ impl Promoter {
             return Err(Error::PromotionEnded);
         }
         self.repository.check_conditional_writes().await?;
+        if !matches!(last, Some(Promotion::Decided(..)))
+            && let Some((_, site)) = self.repository.obeyed_lease().await?
+        {
+            self.check_rival(site.has_rival)?;
+        }
         let (number, wanted) = match last {
             // The run that took this step may have ended before it made the copies.
             Some(last @ (Promotion::Requested(_) | Promotion::Decided(..))) => {
@@ -159,6 +179,7 @@ impl Promoter {
         if last == Some(Promotion::Requested(self.id)) {
             let newest = self.repository.newest_cut(self.id).await;
             let is_final = newest.as_ref().is_ok_and(|it| it.is_final);
+            self.check_rival(newest.as_ref().is_ok_and(|it| it.has_rival))?;
             let (taken, checked) = match newest {
                 Ok(newest) if !newest.is_final && !self.is_site_lost => return Ok(Err(newest)),
                 Ok(newest) => (newest.taken, self.check(newest).await.map(|()| newest)),

@@ -45,6 +45,9 @@ pub struct ChosenCut {
     pub taken: Timestamp,
     /// Whether the old cluster was fenced by then, so that it has acknowledged nothing later.
     pub is_final: bool,
+    /// Whether that fence found another location ahead of this one.
+    #[serde(default)]
+    pub(super) has_rival: bool,
     position: LogEnd,
 }
 
@@ -64,7 +67,12 @@ impl Promotion {
 
 impl ChosenCut {
     pub(super) fn of(manifest: &Manifest) -> Self {
-        Self { taken: manifest.taken, is_final: false, position: manifest.position() }
+        Self {
+            taken: manifest.taken,
+            is_final: false,
+            has_rival: false,
+            position: manifest.position(),
+        }
     }
 
     pub fn is_that_of(&self, manifest: &Manifest) -> bool {
@@ -176,7 +184,8 @@ impl Repository {
         let point = self.point(name.ok_or(Error::Vanished("any restore point".into()))?).await?;
         let first = point.groups.first().ok_or(Error::damaged(ROOT, "a point has no groups"))?;
         let is_final = point.is_final && point.fence == Some(FenceChange::Raise(request));
-        let cut = ChosenCut { taken: point.taken, is_final, position: first.after };
+        let has_rival = is_final && point.has_rival;
+        let cut = ChosenCut { taken: point.taken, is_final, has_rival, position: first.after };
         let Some(base) = base.filter(|it| it.taken > cut.taken || it.position() > cut.position)
         else {
             return Ok(cut);
@@ -186,7 +195,7 @@ impl Repository {
             return Ok(cut);
         }
         let (taken, position) = (cut.taken.max(base.taken), cut.position.max(base.position()));
-        Ok(ChosenCut { taken, is_final, position })
+        Ok(ChosenCut { taken, position, ..cut })
     }
 
     /// The way to exactly this cut, from the newest base that leads there.

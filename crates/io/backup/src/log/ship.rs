@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_control::{ClusterMap, StandbyChange};
 use kore_model::{
-    CutId, CutRequest, CutResponse, LogEnd, NodeId, RaftGroupId, RestorePoint, SeriesId,
-    TimeOrigin, Timestamp,
+    CutId, CutRequest, CutResponse, FenceChange, LogEnd, NodeId, RaftGroupId, RestorePoint,
+    SeriesId, TimeOrigin, Timestamp,
 };
 use object_store::path::Path;
 
@@ -94,6 +94,13 @@ impl<'a, S: Source> Shipper<'a, S> {
         // This waits for a cluster that is down, so the promotion is read afterwards.
         let before = session.latest_map().await?;
         let fence = session.fence_for_point(repository).await?;
+        let has_rival = match fence {
+            Some(FenceChange::Raise(request)) => {
+                let lease = repository.unless_damaged(repository.site_lease().await)?.flatten();
+                before.standby.has_rival(lease.map(|it| it.id), Some(request))
+            }
+            Some(FenceChange::Lift(_)) | None => false,
+        };
         let id = CutId(session.source.random());
         let (series, stored) =
             self.last.as_ref().map_or((SeriesId(id.0), id), |it| (it.series, it.id));
@@ -130,6 +137,7 @@ impl<'a, S: Source> Shipper<'a, S> {
             fence,
             is_final: self.last.as_ref().is_some_and(|it| it.fence == fence)
                 && fence.is_some_and(|it| before.standby.has(&StandbyChange::Fence(it))),
+            has_rival,
             metadata,
             groups: groups.into_values().collect(),
         };

@@ -510,6 +510,10 @@ impl From<Error> for Failure {
                 Kind::Failed,
                 "Mount its volume, or replace the node. If the second site has never served, use `kore restore --at latest`.",
             ),
+            Error::OtherLocation => (
+                Kind::Failed,
+                "Promote that one. If you know that nobody has or will, add --no-other-promoted.",
+            ),
             Error::Promoting => {
                 (Kind::Failed, "If it has chosen no cut, `kore standby cancel` withdraws it.")
             }

@@ -22,25 +22,27 @@ pub struct Forget {
 #[derive(Serialize)]
 pub struct Forgotten {
     outcome: &'static str,
-    /// Those of other locations, or one whose record was damaged.
+    /// Those of other locations.
     leases_left: usize,
 }
 
 impl Forget {
     pub async fn run(self) -> Result<Forgotten, Failure> {
         let (client, timeout) = (self.connection.open().await?, self.connection.timeout);
-        let mut lease = None;
+        let mut leases = None;
         if let Some(location) = self.location {
-            let removed =
+            let mut removed =
                 Location { location }.open(IfMissing::Fail, timeout)?.remove_standby().await?;
             // An earlier release's standby has no lease on record, and any unknown ID forgets that one.
-            lease = Some(removed.map_or(SiteLeaseId(0), |it| it.id));
+            removed.push(SiteLeaseId(0));
+            leases = Some(removed);
         }
         let (map, source) = (client.map(), ClientSource::new(client));
-        let leases_left = kore_backup::forget_standby(&source, map, lease, timeout).await?;
-        if lease.is_none() {
+        let leases_left =
+            kore_backup::forget_standby(&source, map, leases.as_deref(), timeout).await?;
+        if leases.is_none() {
             note(
-                "Do not use `promote --site-is-lost` until `kore backup follow` has reached the store again.",
+                "Do not promote a standby until each `kore backup follow` has reached its store and every node again.",
             );
         }
         Ok(Forgotten { outcome: "forgotten", leases_left })

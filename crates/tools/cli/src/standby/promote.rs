@@ -28,6 +28,9 @@ pub struct Promote {
     /// Like --site-is-lost, but wait for nothing, on your word that no old node runs or will be started
     #[arg(long)]
     site_is_stopped: bool,
+    /// Give your word that no standby at another location has been promoted, or will be
+    #[arg(long)]
+    no_other_promoted: bool,
     /// What to do if the backup is damaged before its newest cut
     #[arg(long, value_enum, value_name = "WHAT", default_value = "refuse")]
     on_damage: IfDamaged,
@@ -87,7 +90,8 @@ impl Promote {
             IfDamaged::Ignore => OnDamage::Ignore,
         };
         let mut promoter = Promoter::new(repository.clone(), id, self.site_is_lost, on_damage)
-            .with_site_stopped(self.site_is_stopped);
+            .with_site_stopped(self.site_is_stopped)
+            .with_others_unpromoted(self.no_other_promoted);
         promoter.begin(self.after_step, || started.elapsed()).await?;
         let newest = match repository.newest_cut(id).await {
             Err(Error::Damaged { .. }) => "its last sound cut".to_owned(),

@@ -129,6 +129,7 @@ impl Run {
             });
             runtime.block_on(await_lease(repository, lease));
             self.copy(runtime, repository, metrics, cursor, disks)
+                .inspect_err(|_| runtime.block_on(await_store(repository)))
         })
     }
 
@@ -241,6 +242,18 @@ async fn await_lease(repository: &Repository, lease: SiteLease) {
             );
         }
         tokio::time::sleep(POLL_PERIOD / 5).await;
+    }
+}
+
+/// A run that has failed renews on while the store is away, because the next could not start.
+async fn await_store(repository: &Repository) {
+    let is_away =
+        async || matches!(repository.promotion().await, Err(Error::Store(_) | Error::Vanished(_)));
+    if is_away().await {
+        note("warning: the copy has failed, and this renews the lease until the store is back");
+        while is_away().await {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
     }
 }
 

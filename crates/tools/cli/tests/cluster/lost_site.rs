@@ -47,18 +47,29 @@ async fn await_renewal(machine: &Running) {
 }
 
 /// A machine that reaches the store through a server that can go away.
+fn start_through(
+    server: &S3Server,
+    store: &Store,
+    second: &Cluster,
+    node: usize,
+    flags: &str,
+) -> Running {
+    let url = server.url(store.0.path().file_name().unwrap().to_str().unwrap());
+    let (nodes, dir) = (second.addresses().join(","), second.data_dir(node));
+    let into = format!("{}={}", second.address(node), dir.display());
+    let mut run =
+        command(&format!("standby run {url} --nodes {nodes} --into {into} {LEASE} {flags}"));
+    run.envs(server.variables());
+    Running::start(run)
+}
+
 async fn stand_by_through(
     server: &S3Server,
     store: &Store,
     second: &Cluster,
     node: usize,
 ) -> Running {
-    let url = server.url(store.0.path().file_name().unwrap().to_str().unwrap());
-    let (nodes, dir) = (second.addresses().join(","), second.data_dir(node));
-    let into = format!("{}={}", second.address(node), dir.display());
-    let mut run = command(&format!("standby run {url} --nodes {nodes} --into {into} {LEASE}"));
-    run.envs(server.variables());
-    let machine = Running::start(run);
+    let machine = start_through(server, store, second, node, "");
     await_renewal(&machine).await;
     until("it has a cut", async || machine.log().contains("follows the backup")).await;
     machine
@@ -273,6 +284,71 @@ async fn the_follower_of_another_location_does_not_keep_a_replaced_site_serving(
     drop(follower);
     standby(&east, "promote", LOST).text();
     assert_serves_nothing(&kore).await;
+}
+
+#[tokio::test]
+async fn of_two_locations_the_later_is_promoted_only_on_an_operators_word() {
+    let (kore, east, north) = (Kore::start(1).await, Store::new(), Store::new());
+    let _all = (protect(&kore, &east, 1).await, protect(&kore, &north, 1).await);
+    for flags in ["--yes", LOST, "--yes --site-is-stopped"] {
+        standby(&north, "promote", flags).failed(1, &["--no-other-promoted"]);
+    }
+    pay(&kore, 0..4).await;
+    let kept = standby(&north, "promote", "--yes --no-other-promoted --json").json();
+    assert_eq!(kept["nothing_lost"], true);
+    standby(&east, "promote", "--yes").failed(1, &["--no-other-promoted"]);
+}
+
+#[tokio::test]
+async fn a_location_that_has_no_lease_is_not_promoted_beside_one_that_has() {
+    let (kore, east, north) = (Kore::start(1).await, Store::new(), Store::new());
+    let _all = (protect(&kore, &east, 1).await, north.follow(&kore, ""));
+    north.next_point().await;
+    standby(&north, "promote", "--yes").failed(1, &["--no-other-promoted", "standby cancel"]);
+    standby(&north, "cancel", "").text();
+    until("it commits again", async || !is_fenced(&kore.client).await).await;
+    kore.run(&format!("standby forget {}", east.location())).text();
+    standby(&north, "promote", "--yes").text();
+}
+
+#[tokio::test]
+async fn a_forget_that_the_cluster_refused_can_be_run_again() {
+    let (mut kore, store) = (Kore::secured(1).await, Store::new());
+    tell_of_standby(&mut kore, &store).await;
+    let login = NamedTempFile::new().unwrap();
+    std::fs::write(&login, kore.create_user("archive", "read:backup").await.expose()).unwrap();
+    let forget = format!("standby forget {} --json", store.location());
+    assert_ne!(kore.run(&format!("{forget} --token-file {}", login.path().display())).code, 0);
+    assert!(knows_of_standby(&kore).await);
+    assert_eq!(kore.run(&forget).json()["leases_left"], 0);
+    assert!(!knows_of_standby(&kore).await);
+}
+
+/// It could not start again, and the first site would stop.
+#[tokio::test]
+async fn a_standby_that_loses_the_store_before_it_has_a_copy_ends_only_once_that_is_back() {
+    let (kore, server) = (Kore::start(1).await, S3Server::start().unwrap());
+    let (store, second) = (store_in(&server), Cluster::prepare(Kore::options(1)).unwrap());
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    // With no follower, it waits for the lease before it loads the base.
+    drop(follower);
+    let mut machine = start_through(&server, &store, &second, 0, "--stall-timeout 1s");
+    let mark = store.0.path().join("log/standby/follows");
+    until("it has written its mark", async || mark.exists()).await;
+    tokio::time::sleep(OUTAGE / 2).await;
+    server.set_condition(StoreCondition::Away);
+    let waits = |machine: &Running| machine.log().contains("until the store is back");
+    until("the copy fails", async || {
+        assert!(machine.child.try_wait().unwrap().is_none(), "{}", machine.log());
+        waits(&machine)
+    })
+    .await;
+    tokio::time::sleep(OUTAGE / 2).await;
+    assert!(machine.child.try_wait().unwrap().is_none());
+    server.set_condition(StoreCondition::Well);
+    until("it ends", async || machine.child.try_wait().unwrap().is_some()).await;
+    assert!(!machine.child.wait().unwrap().success());
 }
 
 #[tokio::test]
