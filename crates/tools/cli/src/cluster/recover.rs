@@ -22,6 +22,10 @@ pub const WARNING: &str = "\
 This cannot be undone. Writes that only the lost or damaged disks had are lost, even if they were \
 acknowledged, and a batch may be torn. If a lost node can be started with its disk, do that instead.";
 
+const AWAITS_TIME: &str = "\
+Waiting, because the nodes do not know the time. Leave this running, so that it can list torn batches. \
+Check the clocks, and run `kore cluster accept-clocks` in another terminal.";
+
 const POLL: Duration = Duration::from_millis(500);
 /// A group that was not in the plan may only be between two leaders while its replicas catch up. It
 /// is reported once it has had no majority for this long.
@@ -154,6 +158,10 @@ impl Recovery<'_> {
                 let batches = UnsettledBatch::gather(&parts, &self.partitions);
                 return Ok(Some(Outcome::new(&self.lost, &self.groups, batches, &status.map)));
             }
+            None if is_time_in_doubt(&status) => {
+                self.note(AWAITS_TIME);
+                return Err("the nodes do not know the time".into());
+            }
             None => {}
         }
         Ok(None)
@@ -204,6 +212,10 @@ fn plan(status: &ClusterStatus, lost: &BTreeSet<NodeId>) -> Result<RecoveryPlan,
     let reports =
         members.filter_map(|it| Some((it.node, it.status.clone().ok()?.survivor_reports())));
     RecoveryPlan::new(&status.map, &reports.collect(), lost)
+}
+
+fn is_time_in_doubt(status: &ClusterStatus) -> bool {
+    status.members.iter().flat_map(|it| &it.status).any(|it| it.clocks.state.is_in_doubt())
 }
 
 fn serving(status: &ClusterStatus) -> BTreeSet<GroupId> {

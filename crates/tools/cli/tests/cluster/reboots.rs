@@ -5,8 +5,9 @@
 //! and permission to make namespaces. Without those they say so, and pass.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use kore_client::{Client, Fetch, Start};
@@ -203,6 +204,27 @@ async fn with_unsynchronised_clocks_nothing_is_served_until_an_operator_accepts_
 
     kore.run("cluster accept-clocks --yes").text();
     assert_stop_is_counted(&kore, expires).await;
+}
+
+/// A lone survivor is no majority of the clocks, so they can be accepted only in the middle of the recovery.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_that_waits_for_the_time_says_so_and_then_goes_on() {
+    let Some(machines) = Machines::new(false) else { return };
+    let mut kore = machines.found().await;
+    kore.nodes.kill_all();
+    let options = kore.nodes.options_mut();
+    (options.binary, options.env) = (machines.rebooted_binary(), Vec::new());
+    kore.nodes.restart(0).unwrap();
+    until("the survivor is up", async || advice(&kore).contains("kore cluster recover")).await;
+
+    let line = format!("cluster recover {},{} --yes", kore.nodes.address(1), kore.nodes.address(2));
+    let mut command = kore.command(&format!("{line} --wait 60s --timeout 5s"));
+    let mut recovery = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(recovery.stderr.take().unwrap()).lines();
+    let is_named = notes.any(|it| it.unwrap().contains("kore cluster accept-clocks"));
+    kore.run("cluster accept-clocks --yes").text();
+    assert!(recovery.wait().unwrap().success() && is_named);
+    kore.run(&format!("table put {TABLE} after x")).text();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
