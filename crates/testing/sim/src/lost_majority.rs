@@ -202,7 +202,10 @@ fn take_step(world: &mut World, lost: &BTreeSet<NodeId>) -> Judgement<bool> {
             let replicas = reports(world).into_values().flatten();
             let serving: BTreeSet<_> =
                 replicas.filter(|it| it.1.is_serving).map(|it| it.0).collect();
-            return Ok(serving.len() <= world.cluster.map().placements.len());
+            if serving.len() > world.cluster.map().placements.len() {
+                return Ok(false);
+            }
+            world.attend_to_a_doubt()?;
         }
     }
     Ok(true)

@@ -155,9 +155,12 @@ impl Cluster {
         self.observations.push_back(Observation::Unseen(self.true_times.unseen()));
     }
 
-    /// The first host that says that it serves nothing for want of the time.
+    /// The first member that says that it serves nothing for want of the time. The status lists no removed node.
     pub(crate) fn host_in_doubt(&self) -> Option<HostId> {
-        self.hosts().find(|&it| self[it].process().is_some_and(|it| it.clocks.state.is_in_doubt()))
+        self.hosts().find(|&host| {
+            let member = self[host].process().filter(|it| !self.map.is_retired(it.node));
+            member.is_some_and(|it| it.clocks.state.is_in_doubt())
+        })
     }
 
     /// What an operator does about that, who has checked the wall clocks, and knows of any pause.
@@ -165,6 +168,7 @@ impl Cluster {
         let Some(host) = self.host_in_doubt() else { return };
         info!("the operator accepts the clocks at {host}");
         let was_paused = self.hosts.iter().any(|it| !it.pauses.total.is_zero());
+        self.last_gap = self.now();
         self.ask_to_accept_clocks(host, was_paused, false);
     }
 

@@ -58,7 +58,8 @@ pub struct Cluster {
     pub(crate) without_whole_copy: Vec<PartitionId>,
     /// Where the first such gap to be found began. Deleting up to it makes others, for new replicas.
     pub(crate) first_gaps: BTreeMap<(StreamId, PartitionId), Offset>,
-    /// When a machine last came back while more than a minority was away or had just been.
+    /// When a machine last came back while more than a minority was away or had just been, or an
+    /// operator ended the wait for the time. A replica that is new since the stop has not measured that wait.
     pub(crate) last_gap: Time,
     true_times: clocks::TrueTimes,
     /// See [`Self::lie_until_a_boot`].

@@ -64,7 +64,7 @@ impl World {
 
     /// Every fault must be over, so that the wall clocks are right. A node may come to doubt its time some
     /// seconds after that, once its old readings have timed out.
-    pub(super) fn attend_to_a_doubt(&mut self) -> Judgement {
+    pub(crate) fn attend_to_a_doubt(&mut self) -> Judgement {
         let deadline = self.now() + TIMEOUT;
         while !self.cluster.shape().has_perfect_clocks() && self.cluster.host_in_doubt().is_some() {
             if self.now() >= deadline {
