@@ -42,7 +42,6 @@ A command that needed no check asks for one if the last is over 50 ms old, or an
 
 Without NTP, every stop of all machines and every restore needs `accept-clocks`, and a majority of the nodes. With one node of three down, a pause of another machine stops service until NTP steps its clock, or an operator comes.
 The stories of a woken leader beside a dead follower now have two more nodes, which decide the vote. `clocks_tied.rs` has the ties.
-After a reboot and `--after-pause`, a key is deleted later by the time for which its log had been idle too, since no replica has measured that. It is not shown meanwhile.
 
 The code is no smaller. The rule for ties is new, and what applies a doubt to a log stays, because old logs must replay.
 
@@ -51,4 +50,12 @@ The code is no smaller. The rule for ties is new, and what applies a doubt to a 
 - 1,100 random seeds of the simulator with `--mixed`, and 3,000 runs of each kind of the model of time, passed.
 - One run of the promise check with `no-ntp`, four power cuts of all machines and no allowance for early dates, passed.
 - The model now finds the planted bug "confirms at once" first at seed 491. Its search was 400 seeds, and is 4,000.
-- The cost of the extra ReadIndex round on an idle log was not measured.
+- In the simulator, a leader sent no ReadIndex in an idle minute. For 100 puts it sent 200 if they were 2 s apart, 124 if 100 ms, and 102 if 10 ms. A put needs one, and the rest are this rule's.
+
+## A second reader
+
+- Two bugs were found and fixed: [6200](bugs/bug-6200-recovery-waits-for-the-time.md) and [6201](bugs/bug-6201-idle-time-counts-as-a-pause.md).
+- Two real nodes of three with no NTP never doubted the time, in 3,029 probes, on an overloaded machine. They had `SIGSTOP` for 10 ms to 2.5 s, 20% loss, and three reboots in turn. The random runs would not show a false tie, since NTP or their operator ends it. So `clocks_tied.rs` now has such a story.
+- On a secured cluster with no time, the status, a user's login, `accept-clocks` and `trust-disk` worked.
+- `--mixed` seed 62000265 failed, because the simulated operator kept asking a node that had been removed. It now asks members only, as the command does. In seed 62100310 it never came during a recovery, which is bug 6200.
+- In seed 62100406 a timer that was set just before a stop was moved by 24 s, and the oracle allowed 21 s, up to the last boot. Its only replica had moved while the nodes waited for the operator, so none had measured that wait. The oracle now counts the wait as a part of the outage. The nodes' uptimes could bound it, which was not built.

@@ -206,7 +206,17 @@ impl Timekeeper {
         let by_checkers = (starts.filter(|_| is_all_measured && !was_away(starts, node)))
             .and_then(|starts| checkers.measured(starts.unconfirmed_since(), node))
             .map(|elapsed| elapsed.shift(self.leaps.set_ms));
-        self.clock.into_iter().chain(by_checkers).fold(by_log_age, Ord::max)
+        // A dispute would otherwise take in all the time for which the log was idle before a reboot. The
+        // nodes had measured that, but for what is in their sums.
+        let was_idle = starts.is_some_and(|it| it.is_confirmed())
+            && !was_away(starts, node)
+            && log_time.latest.moved(-self.leaps.set_ms) < node.ours.stopped;
+        let by_nodes = (was_idle && leaps.disputed > self.leaps.disputed).then(|| {
+            let stopped = ClockReading::new(node.ours.stopped + checkers.log_age(now), now);
+            let unleapt = self.date(node).earliest.shift(self.leaps.total_ms() - leaps.total_ms());
+            stopped.shift(self.leaps.set_ms).min(unleapt)
+        });
+        self.clock.into_iter().chain(by_checkers).chain(by_nodes).fold(by_log_age, Ord::max)
     }
 
     /// The log may have heard of a leap before our node, and never takes one back.

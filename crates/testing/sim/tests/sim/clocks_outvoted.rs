@@ -294,10 +294,27 @@ fn no_key_is_found_late_if_all_machines_reboot_before_their_pause_is_named() -> 
         assert!(!matches!(newer, Response::Row(Some(_))), "the newer key outlived its TTL");
         let older = get("older", older_end + 45 * SECOND)?;
         assert!(!matches!(older, Response::Row(Some(_))), "the key came back");
-        // No replica has measured the time since the log's last entry, which came 5 s before the stop.
-        let (pause, stop) = (30 * SECOND, 5 * SECOND + MINUTE);
+        let (pause, stop) = (30 * SECOND, MINUTE);
         assert_eq!(get("older", older_end + pause + stop)?, Response::Row(None));
         assert_eq!(get("newer", newer_end + stop)?, Response::Row(None));
+    }
+    Ok(())
+}
+
+/// The nodes' clocks have measured the time for which the partition had no write.
+#[test]
+fn a_named_pause_after_a_reboot_delays_no_key_by_the_idle_time_before_it() -> Judgement {
+    for seed in 0..3 {
+        let mut world = World::new(without_ntp(3, 1), seed)?;
+        world.run_for(3 * SECOND)?;
+        put(&mut world, "lease", 4 * MINUTE)?;
+        let (end, stop) = (world.now() + 4 * MINUTE, 10 * SECOND);
+        world.run_for(3 * MINUTE)?;
+        restart_all(&mut world, Cluster::cut_power, stop)?;
+        world.cluster.accept_clocks_after_pause(HostId(0));
+        let lease = get_at(&mut world, "lease", end - 2 * SECOND)?;
+        assert!(matches!(lease, Response::Row(Some(_))), "seed {seed}: {lease:?}");
+        assert_eq!(get_at(&mut world, "lease", end + stop + 2 * SECOND)?, Response::Row(None));
     }
     Ok(())
 }

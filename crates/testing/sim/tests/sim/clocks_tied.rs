@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use kore_model::{Key, Request, Response};
-use kore_sim::{CALL_TIMEOUT, HostId, Judgement, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, HostId, Judgement, NetworkConditions, TABLE, World};
 
 use crate::leases::{
-    MINUTE, SECOND, claim, confirm_lifetimes, keeps_time, lasts_a_minute, replicas, serves_nothing,
-    set_clocks, synchronise, without_ntp,
+    HOUR_MS, MINUTE, SECOND, claim, confirm_lifetimes, keeps_time, lasts_a_minute, replicas,
+    serves_nothing, set_clocks, synchronise, without_ntp,
 };
 
 const GAP: Duration = Duration::from_secs(20);
@@ -51,6 +51,16 @@ impl Pair {
 
     fn lasts_a_minute(mut self) -> Judgement {
         lasts_a_minute(&mut self.world, self.made, &self.answer)
+    }
+
+    fn run_with_no_doubt(&mut self, span: Duration) -> Judgement {
+        let end = self.world.now() + span;
+        while self.world.now() < end {
+            self.world.run_for(SECOND / 100)?;
+            let mut running = self.hosts.iter().filter_map(|&it| self.world.cluster[it].process());
+            assert!(!running.any(|it| it.clocks.state.is_in_doubt()), "at {:?}", self.world.now());
+        }
+        Ok(())
     }
 
     fn lease_at(&mut self, age: Duration) -> Judgement<Response> {
@@ -109,6 +119,35 @@ fn drift_and_a_brief_pause_stop_nothing() -> Judgement {
         world.cluster.resume(host);
         world.run_for(SECOND)?;
         keeps_time(&mut world)?;
+    }
+    Ok(())
+}
+
+/// Random runs would not show a false tie, because NTP or their operator ends it.
+#[test]
+fn frozen_processes_a_bad_link_and_wall_clocks_that_jump_make_no_tie() -> Judgement {
+    for seed in 0..8 {
+        let mut pair = Pair::new(seed)?;
+        pair.world.cluster.network.conditions = NetworkConditions {
+            latency_micros: 100..[1000, 400_000][seed as usize % 2],
+            loss_percent: 20,
+            repeat_percent: 10,
+            straggler_percent: 5,
+        };
+        for step in 0..24 {
+            let (host, span) = (pair.hosts[step as usize % 2], SECOND / 8 * (step + 1));
+            match (step + seed as u32 / 2) % 3 {
+                0 => pair.world.cluster.pause(host),
+                1 => pair.world.cluster.stall_a_worker(host, span),
+                _ => pair.world.cluster.set_clock(host, (i64::from(step) - 12) * HOUR_MS),
+            }
+            pair.run_with_no_doubt(span)?;
+            pair.world.cluster.resume(host);
+            pair.run_with_no_doubt(SECOND)?;
+        }
+        pair.world.cluster.network.conditions = NetworkConditions::default();
+        pair.run_with_no_doubt(5 * SECOND)?;
+        keeps_time(&mut pair.world)?;
     }
     Ok(())
 }
