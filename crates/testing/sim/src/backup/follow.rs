@@ -159,6 +159,7 @@ impl Follower {
             let imposed = self.backups.running.as_ref().expect("it runs").imposed_delay();
             let timeout = COMPLETION_TIMEOUT.min(RECOVERY_TIMEOUT + imposed);
             require!(world.now() < began + timeout, "the backup does not go on");
+            world.attend_to_a_doubt()?;
             world.step()?;
             self.act(world, None)?;
         }
