@@ -57,5 +57,5 @@ The code is no smaller. The rule for ties is new, and what applies a doubt to a 
 - Two bugs were found and fixed: [6200](bugs/bug-6200-recovery-waits-for-the-time.md) and [6201](bugs/bug-6201-idle-time-counts-as-a-pause.md).
 - Two real nodes of three with no NTP never doubted the time, in 3,029 probes, on an overloaded machine. They had `SIGSTOP` for 10 ms to 2.5 s, 20% loss, and three reboots in turn. The random runs would not show a false tie, since NTP or their operator ends it. So `clocks_tied.rs` now has such a story.
 - On a secured cluster with no time, the status, a user's login, `accept-clocks` and `trust-disk` worked.
-- `--mixed` seed 62000265 failed, because the simulated operator kept asking a node that had been removed. It now asks members only, as the command does. In seed 62100310 it never came during a recovery, which is bug 6200.
+- `--mixed` seed 62000265 failed, because the simulated operator kept asking a node that had been removed. It now asks members only, as the command does. In three more seeds it never came during a recovery, which is bug 6200, and in one `--switch` seed it left before the nodes had reported.
 - In seed 62100406 a timer that was set just before a stop was moved by 24 s, and the oracle allowed 21 s, up to the last boot. Its only replica had moved while the nodes waited for the operator, so none had measured that wait. The oracle now counts the wait as a part of the outage. The nodes' uptimes could bound it, which was not built.
