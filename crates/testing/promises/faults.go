@@ -209,7 +209,7 @@ func (m *Nemesis) recover() {
 			m.rig.cli(serveLimit, "cluster", "clear-torn-batches", "--yes")
 		}
 		isHealthy, isSettled := m.rig.status()
-		if m.rig.has(withNoNTP) && !isHealthy && now() > waitMax-11*second {
+		if !isHealthy && now() > waitMax-11*second {
 			m.acceptClocks()
 		}
 		return isSettled
@@ -721,6 +721,7 @@ func (m *Nemesis) trustSoundDisks() {
 
 // expectWaitFor requires that replicas which have all rebooted commit nothing without the absent one.
 func (m *Nemesis) expectWaitFor(absent *Node) {
+	m.acceptClocks() // Or the wait for the time would pass for this one.
 	each(m.allParts(), func(part int) {
 		if slices.Contains(m.settled[part], absent) && slices.Contains(m.replicasOf(part), absent) {
 			m.h.expect("reboot-does-not-wait", !m.commitsOn(part, m.rig.except(absent)), "partition %d commits after a reboot, without %v", part, absent)
@@ -738,6 +739,7 @@ func (m *Nemesis) trustAll(absent ...*Node) {
 	through := m.rig.except(absent...)
 	until(serveLimit, func() bool {
 		m.trust()
+		m.acceptClocks()
 		time.Sleep(second)
 		return !slices.ContainsFunc(m.allParts(), func(part int) bool { return !m.commitsOn(part, through) })
 	})

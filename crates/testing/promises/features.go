@@ -107,6 +107,9 @@ func (c *Client) countTierReads() {
 
 // acceptClocks is the operator's part after a stop of all machines, when the status says that nothing is served.
 func (m *Nemesis) acceptClocks() {
+	if !m.rig.has(withNoNTP) {
+		return
+	}
 	output, _ := m.rig.cli(20*second, "cluster", "status", "--json", "--timeout=3s")
 	var status struct{ Problems []struct{ Kind string } }
 	json.NewDecoder(strings.NewReader(output)).Decode(&status)
