@@ -1,0 +1,37 @@
+# The promises, after the rules that refuse or wait
+
+**No run lost, doubled or tore a write, or gave a wrong answer.** Six runs failed: four on a starved machine, and two by faults of the check.
+
+This is [the check of promises](../../crates/testing/promises/README.md) on 0.3.0, by somebody who wrote none of its changes. Each run had 150 s of faults, and tolerated no rule.
+The binary had the dev profile. The 32 cores had a load of 500 to 700 during seeds 62501 to 62509, and of 80 to 300 afterwards.
+
+| code | seed | nodes | features | episodes | faults | commits | result |
+|---|--:|--:|---|--:|--:|--:|---|
+| `a29ef7bd` | 62501 | 4 | tier, no-ntp, follow, standby | 5 | 17 | 27,146 | **failed:** A |
+| `a29ef7bd` | 62502 | 5 | certs, kip-848, follow, standby | 0 | 0 | 13,488 | **failed:** B |
+| `a29ef7bd` | 62503 | 3 | tier, certs | 4 | 12 | 18,555 | passed |
+| `a29ef7bd` | 62504 | 4 | no-ntp, kip-848 | 14 | 58 | 54,557 | **failed:** C |
+| `a29ef7bd` | 62505 | 5 | tier, no-ntp, certs, kip-848, follow, standby | 0 | 0 | 12,190 | **failed:** B |
+| `a29ef7bd` | 62506 | 3 | certs, kip-848, follow, standby | 5 | 9 | 64,807 | passed |
+| `a29ef7bd` | 62507 | 4 | tier, no-ntp, certs, kip-848, follow, standby | 0 | 0 | 22,699 | **failed:** B |
+| `a29ef7bd` | 62508 | 5 | tier, no-ntp, certs, kip-848, follow, standby | 4 | 16 | 75,433 | **failed:** D |
+| `a29ef7bd` | 62509 | 3 | no-ntp, kip-848 | 16 | 45 | 61,464 | passed |
+| `a29ef7bd` | 62510 | 4 | tier, follow, standby | 13 | 44 | 84,014 | passed |
+| `a29ef7bd` | 62511 | 5 | no-ntp, tier, kip-848 | 13 | 100 | 64,458 | passed |
+| `a29ef7bd` | 62512 | 3 | no-ntp, certs, follow | 21 | 69 | 123,083 | passed |
+| `a29ef7bd` | 62513 | 4 | no-ntp, certs, follow, standby, kip-848 | 17 | 65 | 88,137 | passed |
+
+- **A, `status`.** For 30 s, no probe of partition 0 was answered within its timeout of 1 s. The history has 67 other commits there in that span, and probes of all partitions timed out alike.
+- **B, `follow-fails`.** `follow` stored no first base in two minutes, before any fault. It kept taking another cut, because a leader was slow or a probe had created or dropped a stream.
+  Seed 62502 also had a `late` answer, after 6.5 s. The cluster committed under 200 batches a second, of a thousand. The same features passed with more CPU. No run of 0.2.0 under that load was compared.
+- **C, `trust-leaves-down`.** With `no-ntp`, the episode `trust-sound-disks` did not accept the clocks, so the cluster rightly served nothing. That wait also made `reboot-does-not-wait` hold vacuously.
+  The check now accepts the clocks before both. Seed 62504 with `-only trust-sound-disks` then passed 2 episodes in 40 s. Seeds from 62508 on have that change.
+- **D, `quota-ignored`.** A quota counts only what is on the node's disk. The starved probe wrote 50 KB a second, and `--tier-after 2s` took its events away before they reached 256 KiB.
+  By hand, 0.2.0 and 0.3.0 both refuse such a writer's 15th event with no tier, and none of 40 with one. The probe is unchanged, so it can fail again on a slow machine.
+
+## Is the check as strict as before?
+
+It is stricter. Five excuses are gone: dates in doubt in Kafka's look-ups, lifetimes with `no-ntp`, a fenced answer after `trust-disk`, a regrouping that was refused in a doubt, and the probes' own IDs with `no-ntp`.
+It now requires a fenced site to refuse reads, the standby alone to renew the lease, and a compacted stream to keep live keys of eight times its limit.
+
+It covers less in two ways. Every chosen ID is dated by the run's start, so no undated ID is sent. And `fenced-expires` adds nothing to `fenced-reads`, so nothing shows that a fenced site fires no timer.
