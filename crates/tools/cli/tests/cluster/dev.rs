@@ -70,7 +70,7 @@ fn what_it_suggests_works_and_ctrl_c_leaves_nothing_behind() {
     assert_eq!(dev.nodes.len(), 3);
     let said: String =
         dev.suggestions.iter().map(|line| run(line, home.path()).text().to_owned()).collect();
-    assert!(said.contains("\tmerchant/3\torder 7 is paid\n"), "{said}");
+    assert!(said.contains("\tshop/3\tticket 7 is sold\n"), "{said}");
 
     kill_process(Pid::from_child(&dev.process), Signal::INT).unwrap();
     assert!(dev.process.wait().unwrap().success());
