@@ -20,6 +20,9 @@ The binary had the dev profile. The 32 cores had a load of 500 to 700 during see
 | `a29ef7bd` | 62511 | 5 | no-ntp, tier, kip-848 | 13 | 100 | 64,458 | passed |
 | `a29ef7bd` | 62512 | 3 | no-ntp, certs, follow | 21 | 69 | 123,083 | passed |
 | `a29ef7bd` | 62513 | 4 | no-ntp, certs, follow, standby, kip-848 | 17 | 65 | 88,137 | passed |
+| `ef87cb46` | 62521 | 3 | tier, no-ntp, certs, kip-848, follow, standby | 14 | 61 | 98,091 | passed |
+| `ef87cb46` | 62522 | 4 | certs, follow, standby | 15 | 59 | 74,590 | passed |
+| `ef87cb46` | 62523 | 5 | tier, no-ntp, kip-848 | 12 | 57 | 58,982 | passed |
 
 - **A, `status`.** For 30 s, no probe of partition 0 was answered within its timeout of 1 s. The history has 67 other commits there in that span, and probes of all partitions timed out alike.
 - **B, `follow-fails`.** `follow` stored no first base in two minutes, before any fault. It kept taking another cut, because a leader was slow or a probe had created or dropped a stream.
