@@ -37,9 +37,12 @@ pub struct NodeConfig {
     /// Bytes of applied entries that each shard keeps in memory for followers that lag. Older
     /// ones are read back from the write-ahead log.
     pub log_cache_bytes: usize,
-    /// The size to which checkpoints and trimming keep the write-ahead log. A larger log means
-    /// less checkpointing, a longer restart, and longer before a follower needs a transfer.
+    /// The most that the write-ahead log may take. With a larger limit, a follower can be away for
+    /// longer before it needs a transfer.
     pub log_bytes: u64,
+    /// The size that checkpoints and trimming aim for while no replica or backup is behind, unless
+    /// `log_bytes` is less. A larger one means less checkpointing, and a longer restart.
+    pub usual_log_bytes: u64,
     /// How many bytes of a checkpoint are encoded, or sent, at a time. Encoding 256 KiB takes well
     /// under 1 ms.
     pub slice_bytes: usize,

@@ -18,7 +18,7 @@ use crate::outbox::Outbox;
 use crate::state::{
     CatchUpBudget, DiskTrust, Limits, LogFill, LogGauge, PeerHealth, ScanBudget, returned_groups,
 };
-use crate::wal::{REWRITE_AGE, REWRITE_SIZES, WalLocation, WorkerWal};
+use crate::wal::{LOG_BYTES_PER_STATE_BYTE, REWRITE_AGE, REWRITE_SIZES, WalLocation, WorkerWal};
 use crate::{
     Caller, Effect, Envelope, Input, LocalEnvelope, LocalReplicaStatus, NodeConfig, Now,
     RewriteRoom, TICK, TransferStats, WorkerId, WorkerStatus,
@@ -303,11 +303,17 @@ impl Context<'_> {
 
     /// Whether a record of about this many `bytes`, which is still needed, is to be written again.
     pub fn is_rewrite_due(&self, location: WalLocation, bytes: usize) -> bool {
-        self.wal_age(location) > REWRITE_AGE
-            && self.state.wal.age(location) > (REWRITE_SIZES * bytes) as u64
+        let age = self.state.wal.age(location);
+        age as f64 > REWRITE_AGE * self.usual_log_bytes(0) && age > (REWRITE_SIZES * bytes) as u64
     }
 
-    /// How many bytes of log to keep. A node keeps less if it needs the room to catch up, or to
+    /// How many bytes of log to keep while nobody is behind, for a group with a state of this size.
+    pub fn usual_log_bytes(&self, state_bytes: u64) -> f64 {
+        let bytes = self.state.config.usual_log_bytes.max(LOG_BYTES_PER_STATE_BYTE * state_bytes);
+        self.log_budget().min(bytes as f64)
+    }
+
+    /// The most bytes of log to keep. A node keeps less if it needs the room to catch up, or to
     /// rewrite a checkpoint file.
     pub fn log_budget(&self) -> f64 {
         let needs_room = self.state.limits.is_at_disk_limit

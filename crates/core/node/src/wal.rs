@@ -24,11 +24,14 @@ use crate::{Corrupt, Effect, WalPosition, WalSpan};
 /// part. This is well above what a busy disk takes, because a false alarm costs elections.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A record that is still needed is written again once the node has written this fraction of the
-/// WAL's budget since.
+/// WAL's usual size since. Entries go by its budget instead.
 pub(crate) const REWRITE_AGE: f64 = 0.5;
 /// It must also have written this many times the record's size, or two large records would each make the
 /// other old.
 pub(crate) const REWRITE_SIZES: usize = 4;
+/// A group may use this many times its state's size of the WAL, within the budget. So a checkpoint of
+/// a large group writes no more than the log has since the last, even if every row has changed.
+pub(crate) const LOG_BYTES_PER_STATE_BYTE: u64 = 4;
 /// A flush is padded to the end of a sector. A wider gap between two chunks takes no room.
 const PADDING_BYTES_MAX: u64 = 4096;
 /// Each record begins with its length and its CRC-32C.

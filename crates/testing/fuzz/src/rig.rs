@@ -78,6 +78,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         log_cache_bytes: 1 << 20,
         // So that a few batches bring on a checkpoint.
         log_bytes: 4 << 10,
+        usual_log_bytes: u64::MAX,
         slice_bytes: 256 << 10,
         jobs_per_iteration: 128,
         queued_bytes: 128 << 20,

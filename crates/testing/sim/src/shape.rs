@@ -24,6 +24,7 @@ pub struct Shape {
     pub segment_bytes: u64,
     pub log_cache_bytes: usize,
     pub log_bytes: u64,
+    pub usual_log_bytes: u64,
     pub slice_bytes: usize,
     pub backlog_bytes: usize,
     /// Whether nodes have as few neighbours as in a large cluster.
@@ -94,6 +95,7 @@ impl Shape {
             segment_bytes: 64 << 10,
             log_cache_bytes: 1 << 20,
             log_bytes: 1 << 30,
+            usual_log_bytes: u64::MAX,
             slice_bytes: 256 << 10,
             backlog_bytes: 512 << 20,
             has_few_neighbours: false,
@@ -163,6 +165,11 @@ impl Shape {
             mid_round_percent: rng.pick(&[0, 30, 75]),
             fast_gets: rng.percent(70),
             has_few_neighbours: settings.partitions % 2 == 1,
+            usual_log_bytes: if settings.partitions.is_multiple_of(2) {
+                16 << 10
+            } else {
+                u64::MAX
+            },
             ..Self::plain(nodes, settings.partitions)
         };
         // A node with little memory for its log has little for a backlog.

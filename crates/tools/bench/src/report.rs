@@ -36,6 +36,7 @@ pub struct Report {
     pub(crate) server_cpu_us_per_update: Option<f64>,
     pub(crate) generator_cpu_us_per_update: Option<f64>,
     pub(crate) disk_bytes_per_update: Option<f64>,
+    pub(crate) device_bytes_per_update: Option<f64>,
     pub(crate) peak_rss_mb: Option<u64>,
     pub(crate) attempts_per_commit: Option<f64>,
     pub(crate) elections: Option<u64>,
@@ -244,6 +245,9 @@ impl Display for Report {
         }
         let (cpu, memory) = (or_dash(self.server_cpu_us_per_update), or_dash(self.peak_rss_mb));
         writeln!(f, "nodes       {cpu} µs of CPU per update; the largest took {memory} MB")?;
+        if let Some(bytes) = self.device_bytes_per_update {
+            writeln!(f, "disk        {bytes} bytes written per update, by the device's count")?;
+        }
         let [p50, p99] = [self.lateness_p50_ms, self.lateness_p99_ms].map(or_dash);
         let cpu = or_dash(self.generator_cpu_us_per_update);
         writeln!(f, "generator   {cpu} µs of CPU per update; late by p50 {p50}, p99 {p99}")?;

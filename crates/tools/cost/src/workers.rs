@@ -239,6 +239,7 @@ fn config(id: NodeId, log_bytes: u64) -> NodeConfig {
         is_single_node: false,
         log_cache_bytes: 16 << 20,
         log_bytes,
+        usual_log_bytes: u64::MAX,
         slice_bytes: 256 << 10,
         jobs_per_iteration: 1024,
         queued_bytes: 128 << 20,

@@ -126,6 +126,7 @@ pub(crate) struct RaftMessage {
     kind: MessageKind,
     pub term: u64,
     log_term: u64,
+    /// In a heartbeat, an index that every replica's log has reached.
     index: u64,
     commit: u64,
     commit_term: u64,

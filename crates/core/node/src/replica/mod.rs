@@ -107,6 +107,10 @@ pub(crate) struct RaftGroup {
     is_log_uncounted: bool,
     /// The WAL position before which we need nothing, apart from reads under way.
     needs_from: WalPosition,
+    /// See [`Self::replicated_to_all`].
+    replicated_to_all: u64,
+    /// See [`Self::keep_for_backups`].
+    backups_need_from: u64,
     /// The applied index at the last tick. A follower that has matched it is up to date.
     applied_by_last_tick: u64,
     /// The leader and the term that we last reported in an [`Effect::Leader`].
@@ -187,6 +191,8 @@ impl RaftGroup {
             state_bytes: 0,
             is_log_uncounted: false,
             needs_from: WalPosition(0),
+            replicated_to_all: 0,
+            backups_need_from: if group == GroupId::Control { u64::MAX } else { 0 },
             applied_by_last_tick: 0,
             announced: (None, Term(0)),
         }
@@ -260,6 +266,7 @@ impl RaftGroup {
                 let message = message.into_raft(from, cx.id());
                 if message.msg_type == MessageType::MsgHeartbeat && message.term >= self.raft.term {
                     self.limits.note_heartbeat(is_needed);
+                    self.replicated_to_all = message.index;
                 }
                 self.ask_for_room_to_vote(message.msg_type, cx);
                 let last_in_message = message.index.saturating_add(message.entries.len() as u64);
@@ -551,7 +558,11 @@ impl RaftGroup {
     }
 
     fn send_raft(&self, messages: impl IntoIterator<Item = eraftpb::Message>, cx: &mut Context) {
-        for message in messages {
+        for mut message in messages {
+            // The library leaves a heartbeat's index unused.
+            if message.msg_type == MessageType::MsgHeartbeat {
+                message.index = self.replicated_to_all(cx);
+            }
             if message.msg_type == MessageType::MsgSnapshot
                 && !self.may_send_snapshot(node_id(message.to), cx)
             {

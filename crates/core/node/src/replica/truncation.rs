@@ -5,8 +5,12 @@
 //! quiet group does not pin the WAL. Nor does a lagging follower: once its entries are gone, it
 //! gets a [snapshot](super::snapshot).
 //!
-//! The *age* of a record is the fraction of the WAL's budget that the node has written since. See
-//! `journal/checkpoints.md`.
+//! Checkpoints and trimming aim for the WAL's *usual size*. Only entries that another replica lacks, or
+//! that a backup has yet to store, are kept beyond it, up to the WAL's *budget*. Followers keep them
+//! too, because any of them may lead next. Speed depends on this choice, and safety never does.
+//!
+//! The *age* of a record is the fraction of the budget that the node has written since. See
+//! `journal/checkpoints.md` and `journal/small-log.md`.
 
 use std::collections::VecDeque;
 
@@ -20,7 +24,8 @@ use crate::context::Context;
 use crate::record::{LogEntry, LogId, TruncationPoint};
 use crate::wal::{ChunkId, REWRITE_AGE, WalLocation, WalRecord};
 
-/// Entries that a checkpoint covers are kept for lagging followers until they reach this age.
+/// Entries that a checkpoint covers are kept until they reach this age. Those that nobody needs go at
+/// this fraction of the usual size.
 const RETAIN_AGE_MAX: f64 = 0.75;
 
 impl RaftGroup {
@@ -58,9 +63,25 @@ impl RaftGroup {
         self.truncate_at(self.applied(), false, cx);
     }
 
-    /// The age of the first entry that no checkpoint covers.
-    pub fn uncheckpointed_age(&self, cx: &Context) -> f64 {
-        self.age(self.checkpoint_index + 1, cx)
+    /// How many bytes the node has logged since the first entry that no checkpoint covers.
+    pub fn logged_since_checkpoint(&self, cx: &Context) -> f64 {
+        self.age(self.checkpoint_index + 1, cx) * cx.log_budget()
+    }
+
+    /// The size of the WAL that this group's checkpoints and trimming aim for.
+    pub fn usual_log_bytes(&self, cx: &Context) -> f64 {
+        cx.usual_log_bytes(self.state_bytes)
+    }
+
+    /// Keeps the entries from `index` on, because a restart reads them back for a backup or a standby.
+    pub fn keep_for_backups(&mut self, index: LogIndex) {
+        self.backups_need_from = index.0;
+    }
+
+    /// An index that every replica's log has reached. A leader sends it with its heartbeats.
+    pub(super) fn replicated_to_all(&self, cx: &Context) -> u64 {
+        // A new leader has matched nothing with a replica that is away.
+        self.replicated_to_all.max(if self.is_leader() { self.replicated(cx) } else { 0 })
     }
 
     /// Moves the truncation point up to the checkpoint, if that lets entries go.
@@ -140,9 +161,14 @@ impl RaftGroup {
     }
 
     fn forget_old_entries(&mut self, cx: &Context) {
+        self.replicated_to_all = self.replicated_to_all(cx).min(self.raft.store().last());
+        let needed_from = self.backups_need_from.min(self.replicated_to_all + 1);
+        let usual = self.usual_log_bytes(cx) / cx.log_budget();
+        let is_old = |&index: &u64| {
+            self.age(index, cx) > RETAIN_AGE_MAX * if index < needed_from { usual } else { 1.0 }
+        };
         let covered = self.raft.store().first()..=self.truncation_index();
-        if let Some(last) = covered.take_while(|&index| self.age(index, cx) > RETAIN_AGE_MAX).last()
-        {
+        if let Some(last) = covered.take_while(is_old).last() {
             let base = self.committed_log_id(LogIndex(last));
             self.raft.mut_store().forget(base);
         }

@@ -3,7 +3,7 @@
 //! - It gives out only the entries between two restore points that it has applied, with none missing.
 //!   Their IDs are random, so no other history has the same first point.
 //! - It starts over at a snapshot, and at a new epoch, before which entries may have been lost.
-//! - A restart rebuilds it from the write-ahead log, as far back as that reaches.
+//! - A restart rebuilds it from the write-ahead log, which keeps these entries as far as its budget allows.
 //! - It never holds up a write. If it has no room it drops entries, and the backup takes a new base.
 //!
 //! See `journal/continuous-backup.md`.
@@ -13,7 +13,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{CutId, CutResponse, Instant, RestorePoint};
+use kore_model::{CutId, CutResponse, Instant, LogIndex, RestorePoint};
 use kore_partition::restore_point_in;
 
 use crate::context::WorkerState;
@@ -37,8 +37,9 @@ const REPLAY_CACHES: usize = 2;
 pub(super) struct BackupLog {
     /// The latest point of each series, oldest first, with the end of its lease.
     series: Vec<(RestorePoint, Instant)>,
-    /// Each point, with the blocks from it to the next. It is empty unless a backup follows the log.
-    spans: VecDeque<(CutId, Vec<Bytes>)>,
+    /// Each point, with its index and the blocks from it to the next. It is empty unless a backup
+    /// follows the log.
+    spans: VecDeque<(CutId, LogIndex, Vec<Bytes>)>,
     open_block: Vec<u8>,
     last: LogId,
     bytes: usize,
@@ -69,7 +70,7 @@ impl BackupLog {
         }
         self.last = entry.log_id();
         if let Some(point) = point {
-            self.spans.push_back((point.id, Vec::new()));
+            self.spans.push_back((point.id, LogIndex(entry.index), Vec::new()));
             self.series.retain(|(other, _)| other.series != point.series);
             self.series.drain(..self.series.len().saturating_sub(SERIES_MAX - 1));
             self.series.push((point, now + LEASE));
@@ -81,10 +82,15 @@ impl BackupLog {
         self.bytes
     }
 
+    /// The index from which a restart must replay the log to rebuild this.
+    pub fn first_index(&self) -> LogIndex {
+        self.spans.front().map_or(LogIndex::MAX, |&(_, index, _)| index)
+    }
+
     /// Drops what no series needs, and then the oldest entries beyond `room` bytes.
     pub fn trim(&mut self, room: usize, now: Instant) {
         self.series.retain(|&(_, expires)| now < expires);
-        while let Some((id, blocks)) = self.spans.front() {
+        while let Some((id, _, blocks)) = self.spans.front() {
             let is_needed = self.series.iter().any(|(it, _)| [it.stored, it.id].contains(id));
             if is_needed && self.bytes <= room.clamp(BYTES_MIN, BYTES_MAX) {
                 return;
@@ -103,7 +109,7 @@ impl BackupLog {
             (None, _) if from != to => return CutResponse::Gone,
             _ => return CutResponse::Behind,
         };
-        let mut rest = spans.flat_map(|(_, blocks)| blocks).skip(first as usize).peekable();
+        let mut rest = spans.flat_map(|(.., blocks)| blocks).skip(first as usize).peekable();
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         while let Some(block) = rest.next_if(|_| bytes < ANSWER_BYTES) {
             bytes += block.len();
@@ -118,7 +124,7 @@ impl BackupLog {
         }
         let block = postcard::to_extend(entry, take(&mut self.open_block));
         self.open_block = block.expect("memory has no limit");
-        if let Some((_, blocks)) = self.spans.back_mut()
+        if let Some((.., blocks)) = self.spans.back_mut()
             && (ends_span || self.open_block.len() >= BLOCK_BYTES)
         {
             self.bytes += self.open_block.len();
@@ -131,7 +137,7 @@ impl BackupLog {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::{LogIndex, SeriesId, Term};
+    use kore_model::{SeriesId, Term};
 
     use super::*;
 

@@ -26,7 +26,7 @@ use crate::replica::RaftGroup;
 use crate::state::LogFill;
 use crate::{CheckpointTask, Effect, RewriteRoom, WorkerId};
 
-/// A checkpoint is due when the log has grown by this fraction of its budget since the first entry
+/// A checkpoint is due when the log has grown by this fraction of its usual size since the first entry
 /// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that
 /// partitions do not fall due together.
 const DUE_AGE: Range<f64> = 0.25..0.5;
@@ -40,7 +40,7 @@ const BUSY_LOG_RATE: f64 = 100e6;
 /// The pause between slices at the full write load. A slice takes its shard and the disk about a
 /// tenth of this each.
 const SLICE_PAUSE: Duration = Duration::from_millis(4);
-/// A checkpoint no longer pauses once the first entry that it will cover has this age.
+/// A checkpoint no longer pauses once the log has grown by this fraction.
 const HURRIED_AGE: f64 = 0.6;
 /// While writers wait for the log, this many slices are written at a time.
 const SLICES_WHEN_CROWDED: usize = 4;
@@ -245,10 +245,11 @@ impl CheckpointScheduler {
             || cx.now.instant >= self.due_at
             || state.last_tiered_index() > raft.checkpoint_index();
         let is_fetched = cx.now.instant < self.fetched_until && !cx.is_disk_scarce();
-        let age_min = if is_fetched { FETCHED_DUE_BYTES_MIN / cx.log_budget() } else { 0.0 };
+        let bytes_min = if is_fetched { FETCHED_DUE_BYTES_MIN } else { 0.0 };
+        let due_bytes = bytes_min.max(self.due_age * raft.usual_log_bytes(cx));
         let is_stale = || {
             state.index() > raft.checkpoint_index()
-                && (is_urgent || raft.uncheckpointed_age(cx) > self.due_age.max(age_min))
+                && (is_urgent || raft.logged_since_checkpoint(cx) > due_bytes)
         };
         if self.is_busy() || (self.needs_new_file && self.waits_for_room(cx)) {
             return false;
@@ -264,7 +265,7 @@ impl CheckpointScheduler {
 
     /// Whether the log, a peer, a backup or a short disk waits for the checkpoint.
     fn is_awaited(&self, raft: &RaftGroup, cx: &Context) -> bool {
-        raft.uncheckpointed_age(cx) > HURRIED_AGE
+        raft.logged_since_checkpoint(cx) > HURRIED_AGE * raft.usual_log_bytes(cx)
             || raft.is_restoring()
             || self.due_at <= cx.now.instant
             || cx.now.instant < self.fetched_until.max(self.pinned_until)
@@ -309,8 +310,7 @@ impl CheckpointScheduler {
     pub fn begin(&mut self, state: &mut RaftGroupState, raft: &RaftGroup, cx: &mut Context) {
         let slice = cx.state.config.slice_bytes;
         let state_bytes = state.bytes();
-        let logged = raft.uncheckpointed_age(cx) * cx.log_budget();
-        let load = write_load(logged, cx.now.instant - self.saved_at);
+        let load = write_load(raft.logged_since_checkpoint(cx), cx.now.instant - self.saved_at);
         let growth_max = self.growth_max * growth_stretch(load, cx.state.limits.rewrite_room);
         let bytes_max = (growth_max * state_bytes as f64) as usize + slice;
         let is_too_large = self.file_bytes > bytes_max && self.may_rewrite(cx);

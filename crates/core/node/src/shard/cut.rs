@@ -163,6 +163,7 @@ impl RaftGroupReplica {
         // A busy group may use what the others leave.
         let shares = if cx.state.backup_log_bytes > free / 3 { groups } else { 1 };
         self.backup_log.trim(free / (3 * shares), cx.now.instant);
+        self.raft.keep_for_backups(self.backup_log.first_index());
     }
 
     fn append_cut(

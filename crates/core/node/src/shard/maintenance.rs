@@ -18,7 +18,7 @@ use crate::replica::RAFT_TICK;
 use crate::state::LogFill;
 use crate::{Effect, TICK, WalPosition};
 
-/// The log is trimmed at least this many times while its size is written.
+/// The log is trimmed at least this many times while its usual size is written.
 const TRIMS_PER_LOG: u64 = 64;
 
 /// What a shard keeps between two rounds of maintenance.
@@ -67,7 +67,8 @@ impl Shard {
     /// Frees log ahead of the timer, if the log grows fast or writers wait for it.
     pub(super) fn keep_up_with_log(&mut self, cx: &mut Context) {
         let (trimmed_at, logged) = self.maintenance.trimmed;
-        if cx.state.wal.total_bytes() - logged > cx.state.limits.log_bytes / TRIMS_PER_LOG
+        let log_bytes = cx.state.limits.log_bytes.min(cx.state.config.usual_log_bytes);
+        if cx.state.wal.total_bytes() - logged > log_bytes / TRIMS_PER_LOG
             || (cx.log_fill() > LogFill::Roomy && cx.now.instant - trimmed_at > TICK / 4)
         {
             self.replicas.iter_mut().for_each(|replica| replica.raft.release_log_early(cx));

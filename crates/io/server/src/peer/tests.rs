@@ -66,6 +66,7 @@ fn config(id: u32) -> NodeConfig {
         seed: 0,
         log_cache_bytes: 0,
         log_bytes: 1,
+        usual_log_bytes: u64::MAX,
         slice_bytes: 1,
         jobs_per_iteration: 1,
         queued_bytes: 128 << 20,

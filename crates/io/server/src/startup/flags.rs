@@ -121,8 +121,8 @@ pub struct ServeArgs {
     /// Keep all other threads to these cores
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     pub other_cores: Option<Vec<usize>>,
-    /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower
-    /// restart. It is at most a quarter of the disk [default: 2GiB, or an eighth of the disk limit if that is less]
+    /// The limit of the write-ahead log, to which it grows for a replica or a backup that is
+    /// behind. It is at most a quarter of the disk [default: 2GiB, or an eighth of the disk limit if that is less]
     #[arg(long, value_name = "SIZE")]
     pub log_size: Option<ByteSize>,
     /// Near this much resident memory, batches that add data are refused [default: the machine's

@@ -62,6 +62,8 @@ use crate::tier::DiskPlace;
 /// smaller under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
+/// A log usually takes a quarter of its limit, or this much. See `journal/small-log.md`.
+const USUAL_LOG_BYTES_MIN: u64 = 512 << 20;
 /// The jobs that a shard admits in one iteration. Fewer arrive unless the node is overloaded. With
 /// the work that they cause on peers, they take a few milliseconds.
 const JOBS_PER_ITERATION: usize = 128;
@@ -385,6 +387,7 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
         seed: rand::random(),
         log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
         log_bytes: options.log_bytes,
+        usual_log_bytes: USUAL_LOG_BYTES_MIN.max(options.log_bytes / 4),
         slice_bytes: SLICE_BYTES,
         jobs_per_iteration: JOBS_PER_ITERATION,
         queued_bytes: (options.memory_limit as usize / 32 / options.shards)

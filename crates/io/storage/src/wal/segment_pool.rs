@@ -57,6 +57,8 @@ pub struct SegmentPool {
     /// The position in the [`synced`] file, or an earlier one. It is locked while that is written.
     recorded: Mutex<u64>,
     pub has_read_failure: AtomicBool,
+    /// Whether the last trim left segments to delete.
+    has_surplus: AtomicBool,
     /// The segments before this one were in the log when a read failed, so none is reused.
     suspect_before: AtomicU32,
     /// Whether a write or a sync has failed. The log then refuses all writes, because a later sync
@@ -113,7 +115,7 @@ impl WalPreallocator {
     /// preallocated, so they would only take the space that flushes need.
     pub fn delete_recycled(&self) -> Result<()> {
         let _preallocation_lock = self.0.preallocation_lock.lock();
-        self.0.poison_on_error(|| self.0.delete_trimmed(0))
+        self.0.poison_on_error(|| self.0.delete_trimmed(0, || true))
     }
 
     /// Whether the next segment is ready.
@@ -136,9 +138,15 @@ impl WalPreallocator {
     }
 
     /// Drops the segments that lie wholly before `position`. No replay may be running.
+    ///
+    /// A log that shrinks frees many at once, which takes seconds. So this returns when the log has taken
+    /// a spare, which the caller must replace, and the next call goes on.
     pub fn trim(&self, position: u64) -> Result<()> {
         let (pool, first) = (&self.0, BlockAddress::of(position).0.segment);
         let _preallocation_lock = pool.preallocation_lock.lock();
+        if pool.has_surplus.load(SeqCst) {
+            pool.poison_on_error(|| pool.delete_surplus())?;
+        }
         let Some(digest) = pool.seed_digests.lock().get(&first).copied() else { return Ok(()) };
         let (synced_end, _) = BlockAddress::of(pool.end.load(SeqCst));
         assert!(first <= synced_end.segment, "a trim must keep the end of the log");
@@ -152,7 +160,7 @@ impl WalPreallocator {
             pool.save(&mut manifest, shorter)?;
             drop(manifest);
             pool.seed_digests.lock().retain(|&number, _| number > first);
-            pool.delete_trimmed(RECYCLED_MAX)
+            pool.delete_surplus()
         })
     }
 }
@@ -179,6 +187,7 @@ impl SegmentPool {
             first_flush: tail,
             recorded: Mutex::new(0),
             has_read_failure: AtomicBool::new(false),
+            has_surplus: AtomicBool::new(false),
             suspect_before: AtomicU32::new(0),
             poisoned: AtomicBool::new(false),
         }
@@ -275,11 +284,22 @@ impl SegmentPool {
         Ok(segment::list(&*self.disk)?.into_iter().filter(|&number| number < first).collect())
     }
 
-    /// Deletes the trimmed segments that may have a bad sector, and all but `kept` of the others.
-    fn delete_trimmed(&self, kept: usize) -> Result<()> {
+    /// Deletes the trimmed segments that are not kept for reuse, until the log takes its next segment.
+    fn delete_surplus(&self) -> Result<()> {
+        let first_unused = self.first_unused.load(SeqCst);
+        let has_time = || self.first_unused.load(SeqCst) == first_unused;
+        self.delete_trimmed(RECYCLED_MAX, has_time)?;
+        self.has_surplus.store(!has_time(), SeqCst);
+        Ok(())
+    }
+
+    /// Deletes the trimmed segments that may have a bad sector, and while there is time, all but `kept`
+    /// of the others.
+    fn delete_trimmed(&self, kept: usize, has_time: impl Fn() -> bool) -> Result<()> {
         let trimmed = self.trimmed()?;
         let suspects = trimmed.partition_point(|&old| old < self.suspect_before.load(SeqCst));
-        let mut unwanted = trimmed[..suspects].iter().chain(trimmed.iter().skip(suspects + kept));
+        let surplus = trimmed.iter().skip(suspects + kept).take_while(|_| has_time());
+        let mut unwanted = trimmed[..suspects].iter().chain(surplus);
         unwanted.try_for_each(|&old| self.disk.remove_gradually(&segment::path(old)))
     }
 

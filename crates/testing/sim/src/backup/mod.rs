@@ -4,6 +4,8 @@
 pub mod follow;
 pub mod gaps;
 #[cfg(test)]
+mod kept_log;
+#[cfg(test)]
 mod leases;
 pub mod promotions;
 mod source;

@@ -184,10 +184,11 @@ impl Cluster {
 
     fn report_growth(&mut self, host: HostId) {
         let budget = self.shape.log_bytes;
+        let step = budget.min(self.shape.usual_log_bytes) / 16;
         let process = self.running(host);
         let (grown, end) = (process.log.wal.bytes_written(), process.log.wal.end());
         let has_decayed = process.log.wal.take_read_failure();
-        if has_decayed || process.log.told.is_none_or(|told| grown - told >= budget / 16) {
+        if has_decayed || process.log.told.is_none_or(|told| grown - told >= step) {
             let bytes = grown - process.log.told.replace(grown).unwrap_or(0);
             let bytes = if has_decayed { budget } else { bytes };
             process.workers().for_each(|worker| {

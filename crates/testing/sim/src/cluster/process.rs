@@ -300,6 +300,7 @@ impl Cluster {
             seed: self.rng.bits(),
             log_cache_bytes: self.shape.log_cache_bytes,
             log_bytes: self.shape.log_bytes,
+            usual_log_bytes: self.shape.usual_log_bytes,
             slice_bytes: self.shape.slice_bytes,
             jobs_per_iteration: self.shape.jobs_per_iteration,
             queued_bytes: self.shape.queued_bytes,

@@ -59,6 +59,7 @@ mod retention;
 mod seeds;
 mod silence;
 mod slow_node;
+mod small_log;
 mod snapshot_cuts;
 mod snapshot_steps;
 mod transactions;

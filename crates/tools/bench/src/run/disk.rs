@@ -1,4 +1,4 @@
-//! The disk under a local cluster: how fast it syncs, and how much of a run fits on it.
+//! The disk under a local cluster: how fast it syncs, what it has written, and how much of a run fits on it.
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -29,6 +29,19 @@ pub fn used(path: &Path) -> u64 {
         Ok(entries) => entries.flatten().map(|entry| used(&entry.path())).sum(),
         Err(_) => fs::metadata(path).map_or(0, |file| file.blocks() * 512),
     }
+}
+
+/// The bytes that the block device under `dir` has written, for anybody. A tmpfs has no such device,
+/// nor has a file system that spans or hides its devices.
+pub fn written(dir: &Path) -> Option<u64> {
+    let device = fs::metadata(dir).ok()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    written_in(&fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat")).ok()?)
+}
+
+/// The seventh of a device's counters is what it has written, in units of 512 bytes.
+fn written_in(counters: &str) -> Option<u64> {
+    Some(counters.split_whitespace().nth(6)?.parse::<u64>().ok()? * 512)
 }
 
 /// For all but events: the table, and the logs, which are trimmed to their size.
@@ -67,4 +80,15 @@ pub fn sync_time(dir: &Path) -> io::Result<Duration> {
     let mut times = (0..SYNCS_TIMED).map(time).collect::<io::Result<Vec<_>>>()?;
     times.sort_unstable();
     Ok(times[times.len() / 2])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn written_bytes_are_the_devices_count_or_unknown() {
+        assert_eq!(written_in("   10  20 30 40   50 60 70 80 0 90 100\n"), Some(70 * 512));
+        assert_eq!((written_in("10 20"), written(Path::new("/proc"))), (None, None));
+    }
 }

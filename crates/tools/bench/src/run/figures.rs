@@ -58,6 +58,7 @@ impl Run<'_> {
             server_cpu_us_per_update: per_update(micros(readings.server_cpu)),
             generator_cpu_us_per_update: per_update(micros(readings.generator_cpu)),
             disk_bytes_per_update: per_update(readings.disk_bytes.map(|bytes| bytes as f64)),
+            device_bytes_per_update: per_update(readings.device_bytes.map(|bytes| bytes as f64)),
             peak_rss_mb: readings.peak_rss_bytes.map(|bytes| bytes >> 20),
             attempts_per_commit: readings.attempts.per_commit().map(|ratio| round(ratio, 4)),
             elections: readings.elections,

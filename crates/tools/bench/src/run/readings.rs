@@ -21,6 +21,7 @@ pub struct Readings {
     pub server_cpu: Option<Duration>,
     pub peak_rss_bytes: Option<u64>,
     pub disk_bytes: Option<u64>,
+    pub device_bytes: Option<u64>,
     pub elections: Option<u64>,
     pub outages: Vec<Outage>,
     /// A local cluster has one generator, so this never travels.
@@ -61,6 +62,7 @@ impl Run<'_> {
     async fn measure_cluster(&self, mut meter: Meter) -> Result<Readings, Error> {
         let shared @ Shared { clock, measured, .. } = &*self.load.shared;
         let disk_used = || self.testbed.map(Testbed::disk_used);
+        let written = || self.testbed.and_then(Testbed::device_written);
         let mut fault_watcher = FaultWatcher::new(self.client, shared, self.progress);
         let mut wait_until = async |due: Instant, meter: &mut Meter| {
             tokio::select! {
@@ -69,14 +71,16 @@ impl Run<'_> {
             }
         };
         wait_until(measured.start, &mut meter).await;
+        let first_written = written();
         let (first, disk) = (meter.read().await, disk_used());
         let strike = match self.plan.fault.zip(self.testbed) {
             Some((fault, testbed)) => Some(self.strike(fault, testbed, &mut meter).await?),
             None => None,
         };
         wait_until(measured.end, &mut meter).await;
-        let last = meter.read().await;
+        let (last_written, last) = (written(), meter.read().await);
         Ok(Readings {
+            device_bytes: first_written.zip(last_written).and_then(|(a, b)| b.checked_sub(a)),
             server_cpu: first.zip(last).map(|(first, last)| last.cpu - first.cpu),
             peak_rss_bytes: last.map(|last| last.peak_rss_bytes),
             disk_bytes: disk.zip(disk_used()).map(|(first, last)| last.saturating_sub(first)),

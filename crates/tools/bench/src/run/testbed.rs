@@ -156,6 +156,10 @@ impl Testbed {
         disk::used(self.dir.path())
     }
 
+    pub fn device_written(&self) -> Option<u64> {
+        disk::written(self.dir.path())
+    }
+
     pub fn is_disk_full(&self) -> Result<bool, Error> {
         Ok(disk::free(self.dir.path())? < disk::RESERVE_BYTES)
     }
