@@ -1,6 +1,6 @@
 # The promises, after the rules that refuse or wait
 
-**No run lost, doubled or tore a write, or gave a wrong answer.** Six runs failed: four on a starved machine, and two by faults of the check.
+**No run lost, doubled or tore a write, or gave a wrong answer.** Seven runs failed: four on a starved machine, and three by faults of the check, of which two are not mended.
 
 This is [the check of promises](../../crates/testing/promises/README.md) on 0.3.0, by somebody who wrote none of its changes. Each run had 150 s of faults, and tolerated no rule.
 The binary had the dev profile. The 32 cores had a load of 500 to 700 during seeds 62501 to 62509, and of 80 to 300 afterwards.
@@ -23,6 +23,8 @@ The binary had the dev profile. The 32 cores had a load of 500 to 700 during see
 | `ef87cb46` | 62521 | 3 | tier, no-ntp, certs, kip-848, follow, standby | 14 | 61 | 98,091 | passed |
 | `ef87cb46` | 62522 | 4 | certs, follow, standby | 15 | 59 | 74,590 | passed |
 | `ef87cb46` | 62523 | 5 | tier, no-ntp, kip-848 | 12 | 57 | 58,982 | passed |
+| `ef87cb46` | 62524 | 3 | no-ntp, certs, kip-848 | 13 | 68 | 54,499 | **failed:** E |
+| `ef87cb46` | 62525 | 4 | tier, follow, standby | 16 | 76 | 66,217 | passed |
 
 - **A, `status`.** For 30 s, no probe of partition 0 was answered within its timeout of 1 s. The history has 67 other commits there in that span, and probes of all partitions timed out alike.
 - **B, `follow-fails`.** `follow` stored no first base in two minutes, before any fault. It kept taking another cut, because a leader was slow or a probe had created or dropped a stream.
@@ -31,6 +33,10 @@ The binary had the dev profile. The 32 cores had a load of 500 to 700 during see
   The check now accepts the clocks before both. Seed 62504 with `-only trust-sound-disks` then passed 2 episodes in 40 s. Seeds from 62508 on have that change.
 - **D, `quota-ignored`.** A quota counts only what is on the node's disk. The starved probe wrote 50 KB a second, and `--tier-after 2s` took its events away before they reached 256 KiB.
   By hand, 0.2.0 and 0.3.0 both refuse such a writer's 15th event with no tier, and none of 40 with one. The probe is unchanged, so it can fail again on a slow machine.
+- **E, `outlived-ttl`.** A batch was sent at 92.07 s, just before a pause took the majority away until 100.16 s. It was first seen at 100.38 s, and its key with a TTL of 3 s expired at 103.15 s, which is right.
+  But its event is dated 92.20 s, which fits [the cap on a stamp's earlier bound](../no-time-no-service.md): 100 ms past the quorum's last answer. `checkExpiries` counts the TTL from that date.
+  So an event can be dated before its commit by a pause. None was dated before its send: not of this history's 19,291 (by over 0.3 s), nor of 159 that were sent by hand around pauses (by over 0.2 s).
+  The rule is unchanged, so it can fail again. Across a pause it should count from when the batch was first seen.
 
 ## Is the check as strict as before?
 
