@@ -1,6 +1,6 @@
 # The promises, after the rules that refuse or wait
 
-**No run lost, doubled or tore a write, or gave a wrong answer.** Seven runs failed: four on a starved machine, and three by faults of the check, of which two are not mended.
+**No run lost, doubled or tore a write, or gave a wrong answer.** Seven runs failed: four on a starved machine, and three by faults of the check, of which one is not mended.
 
 This is [the check of promises](../../crates/testing/promises/README.md) on 0.3.0, by somebody who wrote none of its changes. Each run had 150 s of faults, and tolerated no rule.
 The binary had the dev profile. The 32 cores had a load of 500 to 700 during seeds 62501 to 62509, and of 80 to 300 afterwards.
@@ -36,7 +36,7 @@ The binary had the dev profile. The 32 cores had a load of 500 to 700 during see
 - **E, `outlived-ttl`.** A batch was sent at 92.07 s, just before a pause took the majority away until 100.16 s. It was first seen at 100.38 s, and its key with a TTL of 3 s expired at 103.15 s, which is right.
   But its event is dated 92.20 s, which fits [the cap on a stamp's earlier bound](../no-time-no-service.md): 100 ms past the quorum's last answer. `checkExpiries` counts the TTL from that date.
   So an event can be dated before its commit by a pause. None was dated before its send: not of this history's 19,291 (by over 0.3 s), nor of 159 that were sent by hand around pauses (by over 0.2 s).
-  The rule is unchanged, so it can fail again. Across a pause it should count from when the batch was first seen.
+  The rule now counts from when the batch was first seen, if a fault was in force between its date and then.
 
 ## Is the check as strict as before?
 
