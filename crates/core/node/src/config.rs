@@ -30,7 +30,7 @@ pub struct NodeConfig {
     pub disk: DiskState,
     /// `None` if the machine does not identify its boots. Every start then counts as a reboot.
     pub boot: Option<Boot>,
-    /// How many shards share the partitions. It is at least 1, and may change at a restart.
+    /// How many shards share the Raft groups. It is at least 1, and may change at a restart.
     pub shards: usize,
     /// The seed of all the node's random choices.
     pub seed: u64,
@@ -49,16 +49,16 @@ pub struct NodeConfig {
     /// How many client jobs a shard starts in one iteration. The rest wait in its admission queue.
     pub jobs_per_iteration: usize,
     /// The bytes of client jobs that may wait in each shard's admission queue. A shard may have as
-    /// many bytes in flight, or twice as many if a few partitions take the whole budget and the
+    /// many bytes in flight, or twice as many if a few groups take the whole budget and the
     /// others then use their fair shares.
     pub queued_bytes: usize,
     /// A partition that decides this many batches with participants each second is announced as
     /// hot.
     pub hot_batches_per_second: u32,
-    /// The rate at which the node receives snapshots from its peers. A partition that is written
+    /// The rate at which the node receives snapshots from its peers. A group that is written
     /// faster than half of this is fetched at twice its rate of writes.
     pub transfer_bytes_per_second: u64,
-    /// The bytes of entries that may wait in memory for one partition's snapshot.
+    /// The bytes of entries that may wait in memory for one group's snapshot.
     pub backlog_bytes: usize,
     /// Whether we have as few neighbours as in a large cluster, so that a small simulation can test that.
     pub has_few_neighbours: bool,

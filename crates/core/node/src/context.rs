@@ -39,7 +39,7 @@ pub(crate) struct WorkerState {
     pub map: Arc<ClusterMap>,
     /// See [`LocalMessage::MapCurrent`].
     pub map_current_as_of: Instant,
-    /// What a partition had dropped while the latest map still named it.
+    /// What a group had dropped while the latest map still named it.
     pub lost_drops: BTreeSet<Collection>,
     /// `None` until our clock has been compared with a peer's.
     pub clock: Option<NodeTime>,
@@ -118,7 +118,7 @@ impl WorkerState {
     }
 
     /// A rough count of the work that this worker has done, by which nodes compare their loads. The
-    /// bytes logged count too, because a hot partition packs many commands into each message.
+    /// bytes logged count too, because a hot group packs many commands into each message.
     pub fn work(&self) -> u64 {
         self.inputs + self.wal.written() / LOG_BYTES_PER_INPUT
     }
@@ -361,7 +361,7 @@ impl Context<'_> {
         }
     }
 
-    /// Hands an input to the shard to which its partition has migrated.
+    /// Hands an input to the shard to which its group has migrated.
     pub fn forward(&mut self, to: WorkerId, input: Input) {
         self.effects.push(Effect::Forward { to, input: input.into() });
     }
@@ -385,7 +385,7 @@ impl Context<'_> {
     /// A replica at its disk limit takes entries only while its group may not grow. So once there is
     /// one, a replica that is down counts as having no room, or not even deletes could commit.
     ///
-    /// One replica that is near its disk limit is enough if it reports the partition as full.
+    /// One replica that is near its disk limit is enough if it reports the group as full.
     pub fn limiting_node(&self, group: GroupId) -> Option<(NodeId, Resource)> {
         if let Some(node) = self.holders(group).find(|&it| self.is_short_of(it, Resource::Memory)) {
             return Some((node, Resource::Memory));
@@ -421,7 +421,7 @@ impl Context<'_> {
 }
 
 impl Interval {
-    /// A timer whose phase depends on the partition, so that the periodic work of many partitions
+    /// A timer whose phase depends on the group, so that the periodic work of many groups
     /// does not fall in one long iteration.
     pub fn staggered(group: RaftGroupId, now: Instant, period: Duration) -> Self {
         let ticks = (period.as_micros() / TICK.as_micros()) as u32;

@@ -94,7 +94,7 @@ pub(crate) enum Eligibility {
     NearDiskLimit,
     /// Its node is much slower than its peers.
     Slow,
-    /// Its node is catching up, or its shard is loading other partitions. It keeps the groups that
+    /// Its node is catching up, or its shard is loading other groups. It keeps the groups that
     /// it leads, but is given no more.
     Loading,
     Eligible,

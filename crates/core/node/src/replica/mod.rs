@@ -280,7 +280,7 @@ impl RaftGroup {
             Message::NoReplica(map_version) => self.note_no_replica(from, map_version),
             Message::SalvageRequest(request) => self.answer_salvage_request(from, request, cx),
             Message::SalvageResponse(response) => self.note_salvage_response(from, *response),
-            // Only a partition has events, and its shard takes these.
+            // Only a data group has events, and its shard takes these.
             Message::History(_) | Message::Summary(_) => {}
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
             Message::ReadIndexAck(request, time, (log_id, age)) => {
@@ -547,7 +547,7 @@ impl RaftGroup {
 
     /// Announces our election to the nodes that have no replica. Their coordinators and clients
     /// would otherwise wait for a timeout. Only the old leader knew which nodes were sending to it,
-    /// but nearly all nodes send to a busy partition.
+    /// but nearly all nodes send to a busy group.
     fn broadcast_election(&self, cx: &mut Context) {
         rare!("a new leader told the whole cluster");
         let nodes = cx.state.map.nodes().map(|(node, _)| node);

@@ -1,7 +1,7 @@
-//! Decides when a partition is checkpointed, and writes the checkpoint a slice at a time. See
+//! Decides when a Raft group is checkpointed, and writes the checkpoint a slice at a time. See
 //! `journal/checkpoints.md`.
 //!
-//! A checkpoint is incremental: it appends the changes since the last one to the partition's file.
+//! A checkpoint is incremental: it appends the changes since the last one to the group's file.
 //! Each slice waits for the previous one to be written. So a checkpoint never blocks the shard for
 //! longer than one slice. On a busy node it also pauses between slices, unless something waits for it.
 //! Slices are larger while writers or the whole group wait, because each takes its turn at the disk.
@@ -28,11 +28,11 @@ use crate::{CheckpointTask, Effect, RewriteRoom, WorkerId};
 
 /// A checkpoint is due when the log has grown by this fraction of its usual size since the first entry
 /// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that
-/// partitions do not fall due together.
+/// groups do not fall due together.
 const DUE_AGE: Range<f64> = 0.25..0.5;
 const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(120);
 /// A file is rewritten once it is this many times the size of the state. The factor is drawn for
-/// each file, because partitions grow alike and would otherwise all be rewritten at once.
+/// each file, because groups grow alike and would otherwise all be rewritten at once.
 const GROWTH_MAX: Range<f64> = 1.5..2.5;
 /// A node has its full *write load* when its log grows by this many bytes a second. See
 /// `journal/background-writes.md`.
@@ -62,7 +62,7 @@ const REFUSED_PAUSE: Duration = Duration::from_millis(300);
 /// How long to wait after a new file has filled the disk, which holds up the log's writes too.
 const GIVEN_UP_PAUSE: Duration = Duration::from_secs(2);
 
-/// The schedule of one partition's checkpoints, and the progress of the current one.
+/// The schedule of one group's checkpoints, and the progress of the current one.
 pub(super) struct CheckpointScheduler {
     file_bytes: usize,
     /// By how much the file exceeded the state when it was new, apart from rows that changed while
@@ -104,7 +104,7 @@ struct InProgress {
     file_bytes: usize,
     /// How much the shard had written to the log when it began.
     logged_bytes: u64,
-    /// The bytes that a slice may take. It doubles whenever the partition changes faster than it is
+    /// The bytes that a slice may take. It doubles whenever the group changes faster than it is
     /// written.
     budget: usize,
     pause: Duration,
@@ -116,7 +116,7 @@ struct InProgress {
 }
 
 impl CheckpointScheduler {
-    /// `file_bytes` is the size of the partition's checkpoint file, if it has one.
+    /// `file_bytes` is the size of the group's checkpoint file, if it has one.
     pub fn new(file_bytes: Option<usize>, cx: &mut Context) -> Self {
         Self {
             file_bytes: file_bytes.unwrap_or(0),
@@ -170,7 +170,7 @@ impl CheckpointScheduler {
         (self.needs_new_file, self.cut) = (true, None);
     }
 
-    /// Keeps the partition's present state for a backup, in place of any earlier one. A replica
+    /// Keeps the group's present state for a backup, in place of any earlier one. A replica
     /// that has no whole file yet keeps nothing, because it would have to copy its tables.
     pub fn hold_cut(&mut self, id: CutId, state: &RaftGroupState, now: Instant) {
         let has_file = self.pin_file(now);
@@ -219,7 +219,7 @@ impl CheckpointScheduler {
     }
 
     /// Keeps the file for a peer even near the disk limit. The node's pressure reports then have the
-    /// partition's new data refused, so that the file stops growing.
+    /// group's new data refused, so that the file stops growing.
     fn keep_file_for_peer(&mut self, group: RaftGroupId, cx: &mut Context) {
         self.kept_until = cx.now.instant + PIN_DURATION;
         cx.send_local(WorkerId::SYSTEM, LocalMessage::NoRoomFor(group, self.kept_until));
@@ -258,7 +258,7 @@ impl CheckpointScheduler {
         is_stale() || self.has_given_up() || self.wastes_scarce_room(state, cx)
     }
 
-    /// Whether the partition needs a new file, and the disk had no room for the last.
+    /// Whether the group needs a new file, and the disk had no room for the last.
     pub fn has_given_up(&self) -> bool {
         self.needs_new_file && self.retry_at.is_some()
     }

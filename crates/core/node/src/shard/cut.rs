@@ -19,7 +19,7 @@ use super::raft_group_replica::RaftGroupReplica;
 use crate::context::Context;
 use crate::record::LogId;
 
-/// The longest that a backup may hold up a partition's writes.
+/// The longest that a backup may hold up a group's writes.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The state at a cut is dropped if nobody asks about it for this long, because the backup has
 /// probably died.
@@ -58,7 +58,7 @@ impl CutPause {
 }
 
 impl HeldCut {
-    /// `file_bytes` counts every block that the partition has given out for its present file.
+    /// `file_bytes` counts every block that the group has given out for its present file.
     pub fn new(id: CutId, state: &RaftGroupState, file_bytes: usize, now: Instant) -> Self {
         Self {
             id,
