@@ -46,3 +46,15 @@ reach a checkpoint. The log hardly shrinks below 512 MiB either: the hot group's
 - The device writes about 6% more for an update.
 - A node whose peer goes away must allocate segments while it is busiest. It used to own them already.
 - A damaged checkpoint of a busy node is less often within the log's reach, so it comes from a peer more often.
+
+## A second reading
+
+Three real nodes on a tmpfs took 40 MiB of events a second, in two runs of over two minutes. Both were verified.
+
+- The log stayed at 578 MiB. It grew to 1,156 MiB while a node was dead for 24 s, and was back at about 700 MiB six seconds after that node's return.
+- That node needed no snapshot, though the leader of half the groups was frozen as it returned.
+- In each run all nodes were killed while a log's segments were half deleted. Nothing was lost, and the logs went on shrinking.
+- 440 fresh seeds passed. In 41 of 100 drawn shapes the usual size was below the limit. No simulated run interrupts a deletion for a spare, because that takes a second thread.
+
+**A restart drops what the log kept,** as it did before: replay forgets the entries up to each truncation point. So after each kill of all nodes, the node that was still behind got snapshots.
+By the code, a backup that is behind outlasts one restart of a replica, and may not outlast a second.
