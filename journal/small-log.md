@@ -41,9 +41,29 @@ The log's size is one node's, during the measured minute. All were verified.
 The first four runs say nothing about latency, but their bytes count. **The guess that smaller is better was wrong.** Each halving adds about 400 bytes an update, since more short-lived rows
 reach a checkpoint. The log hardly shrinks below 512 MiB either: the hot group's state holds it, and each stall of the disk makes it allocate segments.
 
+## Against the old release
+
+`kore bench orders --local 3 --rate 90000`, in turn, on another such VM. All six runs were verified, and no update failed. The new build, `0d28d474`, also has the other changes of 0.3.0 up to then.
+
+| build | stolen CPU, s | p50, p99, ms | nodes' CPU, µs | device GB, with the preload | device bytes for an update |
+|---|--:|--:|--:|--:|--:|
+| `aee78dda` | 29 | 11.7, 531 | 173 | 52.7 | |
+| new | 7 | 8.9, **15.1** | 173 | 53.6 | 5,232 |
+| `aee78dda` | 179 | 12.9, 356 | 169 | 51.7 | |
+| new | 8 | 9.0, **12.9** | 173 | 53.5 | 5,231 |
+| `aee78dda` | 7 | 10.9, 811 | 163 | 53.3 | |
+| new | 119 | 9.9, 91.7 | 170 | 53.6 | 5,214 |
+
+So the new build passed twice and the old one never. With the run above that had 20.9 ms, 90,000 is at the edge, and capacity was not searched for.
+The gain by itself, with one build on a quiet host, was not measured. Nor was another kind of disk: the gain may come from this host's cache.
+
+**A node that is away.** At 45,000 updates a second, one node was stopped for ten seconds at the end of the warm-up. It fetched no byte of a snapshot, and the run was verified, with a p99 of 16 ms.
+The logs' files stayed at 673 MiB, which was enough, so only the simulator has shown a log that grows for a follower and shrinks again.
+An earlier try stopped a process that was no node. That run had a p50 of 4.3 ms, a p99 of 6.8 ms and 5,414 device bytes for an update, with 5 s stolen.
+
 ## What it costs
 
-- The device writes about 6% more for an update.
+- The device writes about 6% more for an update: 5,200 bytes, up from 4,900.
 - A node whose peer goes away must allocate segments while it is busiest. It used to own them already.
 - A damaged checkpoint of a busy node is less often within the log's reach, so it comes from a peer more often.
 
@@ -58,3 +78,5 @@ Three real nodes on a tmpfs took 40 MiB of events a second, in two runs of over 
 
 **A restart drops what the log kept,** as it did before: replay forgets the entries up to each truncation point. So after each kill of all nodes, the node that was still behind got snapshots.
 By the code, a backup that is behind outlasts one restart of a replica, and may not outlast a second.
+
+As before, a restart forgets the entries that a checkpoint covers. So a node that has restarted keeps only later ones for others.
