@@ -26,6 +26,7 @@ The price: if all machines but one boot with clocks that are far behind, they wa
 A wider tie is decided by a third node, by a majority of synchronised wall clocks that agrees with one side, by a freshly booted node's own wall clock, or by an operator. The operator's node falls back to the slower time, and treats the rest as a pause of all machines, so no key ends early whichever side was right.
 
 **A stamp.** A follower whose time is over 100 ms behind the leader's does not count until heartbeats have been exchanged, as was already so for one that is ahead. The stamp's earlier bound is at most 100 ms past the quorum's last answer.
+An entry that dates a batch waits for one more round if that leaves its bounds over a second apart. Without it, a leader that was frozen just after its check dated an event 8 s before its commit. Only that entry waits: holding every entry delayed Prepares that need no check.
 A command that needed no check asks for one if the last is over 50 ms old, or an idle log could never expire a key.
 
 ## What was tried, and wrong guesses

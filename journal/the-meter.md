@@ -18,9 +18,15 @@ A sampling profile looked flat, because decoding is inlined into every stage.
 The job is the main job with shorter lives: rows last 200 ms and request IDs 300 ms of simulated time, so that expiry is steady after a short warm-up. Every answer is checked.
 It leaves out sockets, files, event segments, fan-out and the client, which are over half of the nodes' CPU. **A count that is saved is not always time that is saved:** check with `--time`, and then with the main job.
 
+A second reader named ways to fool it, of which whoever changes the commit path must beware:
+
+- The driver's own work is not counted. That includes encoding an `Effect::Send`, `Job::coordinated_by` and dropping effects.
+- The count covers 50 ms of simulated time, so it can miss work that comes less often. Expiry that is put off by under 2 s would still verify.
+- The checks compare replicas' events with each other, and do not add up balances or count request IDs.
+
 ## The first counts
 
-These are of the commit path of `aee78dda`, over 20,000 updates. A run takes about two minutes.
+These are of the commit path of `aee78dda`, over 20,000 updates. The meter now counts 10,000, in about a minute and a half. With the rules that refuse or wait, and the small log, that gave 125,600.
 
 | flags | instructions | misses of a 32 KiB instruction cache | misses of a 1 MiB cache |
 |---|--:|--:|--:|

@@ -36,7 +36,7 @@ The binary had the dev profile. The 32 cores had a load of 500 to 700 during see
 - **E, `outlived-ttl`.** A batch was sent at 92.07 s, just before a pause took the majority away until 100.16 s. It was first seen at 100.38 s, and its key with a TTL of 3 s expired at 103.15 s, which is right.
   But its event is dated 92.20 s, which fits [the cap on a stamp's earlier bound](../no-time-no-service.md): 100 ms past the quorum's last answer. `checkExpiries` counts the TTL from that date.
   So an event can be dated before its commit by a pause. None was dated before its send: not of this history's 19,291 (by over 0.3 s), nor of 159 that were sent by hand around pauses (by over 0.2 s).
-  The rule now counts from when the batch was first seen, if a fault was in force between its date and then.
+  We first took this for a fault of the check, and had it count from when the batch was first seen. A second reader found that less strict, and the date wrong. So the rule is as it was, and [the leader now checks its time again](../no-time-no-service.md#the-rules).
 
 ## Is the check as strict as before?
 

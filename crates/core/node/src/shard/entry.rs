@@ -25,12 +25,20 @@ const LINGER: Duration = Duration::from_millis(10);
 /// of one iteration share an entry, and those that nobody waits for linger for the next urgent one.
 #[derive(Debug, Default)]
 pub(super) struct PendingEntries {
-    /// Each entry has the number of the ReadIndex round that it waits for. They are in that order.
-    builders: VecDeque<(EntryBuilder, u64)>,
+    /// They are in the order of their rounds.
+    entries: VecDeque<PendingEntry>,
     /// When the commands must be proposed, if there are any.
     due: Option<Instant>,
     /// About the size of the largest recent entry, so that the next seldom has to grow.
     capacity: usize,
+}
+
+#[derive(Debug)]
+struct PendingEntry {
+    builder: EntryBuilder,
+    /// The number of the ReadIndex round that it waits for.
+    round: u64,
+    dates_a_batch: bool,
 }
 
 impl PendingEntries {
@@ -38,16 +46,24 @@ impl PendingEntries {
     /// those are `confirmed` already.
     pub fn push(&mut self, command: &RaftGroupCommand, round: u64, confirmed: u64, now: Instant) {
         let round = round.max(confirmed);
-        let at = self.builders.partition_point(|&(_, awaited)| awaited <= round);
-        match at.checked_sub(1).map(|before| &mut self.builders[before]) {
-            Some((builder, awaited))
-                if round == confirmed.max(*awaited) && builder.bytes() < ENTRY_BYTES =>
+        let dates_a_batch = matches!(
+            command,
+            RaftGroupCommand::Decide(_)
+                | RaftGroupCommand::Resolve { .. }
+                | RaftGroupCommand::TtlResolve { .. }
+        );
+        let at = self.entries.partition_point(|it| it.round <= round);
+        match at.checked_sub(1).map(|before| &mut self.entries[before]) {
+            Some(entry)
+                if round == confirmed.max(entry.round) && entry.builder.bytes() < ENTRY_BYTES =>
             {
-                builder.push(command)
+                entry.builder.push(command);
+                entry.dates_a_batch |= dates_a_batch;
             }
-            _ => self
-                .builders
-                .insert(at, (EntryBuilder::with_capacity(command, self.capacity), round)),
+            _ => {
+                let builder = EntryBuilder::with_capacity(command, self.capacity);
+                self.entries.insert(at, PendingEntry { builder, round, dates_a_batch });
+            }
         }
         // The client already has its answer when these commands are made.
         let can_wait = matches!(
@@ -68,7 +84,7 @@ impl PendingEntries {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.builders.is_empty()
+        self.entries.is_empty()
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
@@ -76,10 +92,18 @@ impl PendingEntries {
     }
 
     /// Takes the next entry. It gets its time only now, so that no TTL counts from before its
-    /// command arrived.
-    pub fn pop(&mut self, bounds: TimeBounds, confirmed_round: u64) -> Option<Vec<u8>> {
-        self.builders.front().filter(|(_, round)| *round <= confirmed_round)?;
-        let (builder, _) = self.builders.pop_front()?;
+    /// command arrived. One that dates a batch also needs `may_date`.
+    pub fn pop(
+        &mut self,
+        bounds: TimeBounds,
+        confirmed_round: u64,
+        may_date: impl FnOnce() -> bool,
+    ) -> Option<Vec<u8>> {
+        let next = self.entries.front().filter(|it| it.round <= confirmed_round)?;
+        if next.dates_a_batch && !may_date() {
+            return None;
+        }
+        let PendingEntry { builder, .. } = self.entries.pop_front()?;
         self.capacity = builder.bytes().max(self.capacity - self.capacity / 8).min(CAPACITY_MAX);
         self.due = self.due.filter(|_| !self.is_empty());
         Some(builder.finish(bounds))

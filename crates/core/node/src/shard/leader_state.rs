@@ -364,8 +364,11 @@ impl LeaderState {
             && (self.entries.is_due(cx.now.instant)
                 || self.reads.is_waiting()
                 || state.has_queue());
-        let round = self.rounds.confirmed();
-        if is_wanted { self.entries.pop(self.time.stamp(raft, cx)?, round) } else { None }
+        if !is_wanted {
+            return None;
+        }
+        let (time, round) = (self.time.stamp(raft, cx)?, self.rounds.confirmed());
+        self.entries.pop(time, round, || self.time.may_date_by(time, &mut self.rounds))
     }
 
     /// The time for an entry that is proposed apart from the others. It is zero, which leaves the

@@ -8,6 +8,7 @@
 //! A participant's TTL begins with its vote, whose entry does not wait. So the vote does.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_commit::{Message, TxnAction};
@@ -25,6 +26,9 @@ use crate::context::Context;
 use crate::local_message::LocalMessage;
 use crate::replica::RaftGroup;
 
+/// A batch is not dated by bounds that are further apart than this, unless a fresh round leaves them so.
+const SPREAD_MAX: Duration = Duration::from_secs(1);
+
 /// One leader's rounds for time, and the commands that follow from them.
 #[derive(Debug)]
 pub(super) struct LeaderTime {
@@ -39,6 +43,8 @@ pub(super) struct LeaderTime {
     last_remote_round: u64,
     /// When a round last ended.
     checked: Instant,
+    /// The round that replaces the stale check of the next entry.
+    recheck: Option<u64>,
     /// The round that the keeper waits for.
     settling: Option<u64>,
     is_new: bool,
@@ -61,6 +67,7 @@ impl LeaderTime {
             last_round: 0,
             last_remote_round: 0,
             checked: Instant::default(),
+            recheck: None,
             settling: None,
             is_new: true,
             leap: None,
@@ -251,6 +258,15 @@ impl LeaderTime {
     /// The time for the next entry, unless that must wait.
     pub fn stamp(&mut self, raft: &RaftGroup, cx: &Context) -> Option<TimeBounds> {
         self.keeper.stamp(raft.checkers(), node_time(cx), cx.now.instant)
+    }
+
+    /// Whether the next entry may date a batch by this stamp. Events get its earlier bound, which goes
+    /// little past the last round. If we have been held up since that, the entry waits for one more.
+    pub fn may_date_by(&mut self, time: TimeBounds, rounds: &mut Rounds) -> bool {
+        let may = time.latest - time.earliest <= SPREAD_MAX
+            || *self.recheck.get_or_insert_with(|| rounds.want()) <= rounds.confirmed();
+        self.recheck = self.recheck.filter(|_| !may);
+        may
     }
 
     /// The present time, unless the log's lifetimes may be about to move.

@@ -444,6 +444,22 @@ fn commit_time_is_early_by_no_more_than_a_pause_of_leader_and_follower() -> Judg
 }
 
 #[test]
+fn an_event_whose_nodes_were_frozen_after_its_check_has_the_date_of_its_commit() -> Judgement {
+    for seed in 0..6 {
+        let (mut story, hosts) = Waking::set_up(3, seed)?;
+        let world = &mut story.world;
+        world.run_for(SECOND)?;
+        let call = Waking::begin_append(world, 8 * SECOND + CALL_TIMEOUT);
+        leases::await_a_check(world)?;
+        hosts.iter().for_each(|&host| world.cluster.pause(host));
+        world.run_for(8 * SECOND)?;
+        hosts.iter().for_each(|&host| world.cluster.resume(host));
+        assert!(Waking::finish(story, hosts, call)?.has_right_time(), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_event_that_is_sent_in_a_doubt_has_the_date_of_its_commit() {
     let mut reboot = Reboot::new(3, 60 * SECOND, 6 * SECOND).unwrap();
     reboot.heal(8 * SECOND).unwrap();
