@@ -1,6 +1,6 @@
 # The promises, after the rules that refuse or wait
 
-**No run lost, doubled or tore a write, or gave a wrong answer.** Seven runs failed: four on a starved machine, and three by faults of the check, of which one is not mended.
+**No run lost, doubled or tore a write.** Seven runs failed: four on a starved machine, two by faults of the check, of which one is not mended, and one by an event's early date, which is fixed.
 
 This is [the check of promises](../../crates/testing/promises/README.md) on 0.3.0, by somebody who wrote none of its changes. Each run had 150 s of faults, and tolerated no rule.
 The binary had the dev profile. The 32 cores had a load of 500 to 700 during seeds 62501 to 62509, and of 80 to 300 afterwards.
