@@ -129,7 +129,7 @@ func (r *router) check(sentTo *node, a *attempt, now time.Duration) Reason {
 	return ""
 }
 
-// refreshRound asks one healthy node for the leaders, and one suspect to see if it is back.
+// refreshRound asks one healthy node for the leaders, and every requested suspect to see if it is back.
 func (r *router) refreshRound(now time.Duration) {
 	m := &r.monitor
 	if m.round++; now > m.nextRound+backoffResetAfter {
@@ -137,17 +137,18 @@ func (r *router) refreshRound(now time.Duration) {
 	}
 	m.nextRound = now + backoff(m.round)
 	// The map's random order breaks ties, so that not every client asks the same node first.
-	stalest := map[bool]*node{}
+	var stalest *node
 	for id := range m.requested {
 		if n := r.nodes[id]; n != nil && n.dialingSince == 0 && n.refreshingSince == 0 {
-			isSuspect := n.isSuspect.Load()
-			if other := stalest[isSuspect]; other == nil || n.lastAsked < other.lastAsked {
-				stalest[isSuspect] = n
+			if n.isSuspect.Load() {
+				r.refresh(n)
+			} else if stalest == nil || n.lastAsked < stalest.lastAsked {
+				stalest = n
 			}
 		}
 	}
-	for _, n := range stalest {
-		r.refresh(n)
+	if stalest != nil {
+		r.refresh(stalest)
 	}
 	clear(m.requested)
 	r.askSeedsIfLost()

@@ -84,21 +84,19 @@ export class Monitor {
     }
   }
 
-  /** Asks one healthy node for the leaders, and one suspect to see if it is back. */
+  /** Asks one healthy node for the leaders, and every requested suspect to see if it is back. */
   #refreshRound(now: number): void {
     const router = this.#router;
     this.#round = now > this.#nextRound + BACKOFF_RESET_AFTER ? FIRST_ROUND : this.#round + 1;
     this.#nextRound = now + backoff(this.#round);
     const idle = [...router.nodes.values()].filter((it) => router.requested.has(it.id) && !isBeingAsked(it));
     router.requested.clear();
-    for (const isSuspect of [false, true]) {
-      const nodes = idle.filter((it) => (it.suspectedAt !== undefined) === isSuspect);
-      const oldest = Math.min(...nodes.map((it) => it.lastAsked));
-      // Ties are broken at random, so that not every client asks the same node first.
-      const stalest = nodes.filter((it) => it.lastAsked === oldest);
-      const chosen = stalest[randomInt(stalest.length || 1)];
-      if (chosen) router.refresh(chosen);
-    }
+    const healthy = idle.filter((it) => it.suspectedAt === undefined);
+    const oldest = Math.min(...healthy.map((it) => it.lastAsked));
+    // Ties are broken at random, so that not every client asks the same node first.
+    const stalest = healthy.filter((it) => it.lastAsked === oldest);
+    const chosen = stalest[randomInt(stalest.length || 1)];
+    for (const node of idle) if (node === chosen || node.suspectedAt !== undefined) router.refresh(node);
     void router.askSeedsIfLost();
     router.changed.notify();
   }

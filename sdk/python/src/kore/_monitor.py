@@ -83,7 +83,7 @@ class Monitor:
                 self._router.request_refresh(attempt.group)
 
     def _refresh_round(self, now: float) -> None:
-        """Asks one healthy node for the leaders, and one suspect to see if it is back."""
+        """Asks one healthy node for the leaders, and every requested suspect to see if it is back."""
         router = self._router
         self._round = _FIRST_ROUND if now > self._next_round + _BACKOFF_RESET_AFTER else self._round + 1
         self._next_round = now + backoff(self._round)
@@ -94,8 +94,10 @@ class Monitor:
         ]
         router.requested.clear()
         # Ties are broken at random, so that not every client asks the same node first.
-        idle.sort(key=lambda node: (-node.last_asked, random.random()))
-        for stalest in {node.suspected_at is None: node for node in idle}.values():
-            router.refresh(stalest)
+        healthy = [node for node in idle if node.suspected_at is None]
+        stalest = min(healthy, key=lambda node: (node.last_asked, random.random()), default=None)
+        for node in idle:
+            if node is stalest or node.suspected_at is not None:
+                router.refresh(node)
         router.ask_seeds_if_lost()
         router.changed.notify()

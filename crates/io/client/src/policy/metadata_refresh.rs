@@ -2,9 +2,10 @@
 //!
 //! - Refreshes go in rounds, with a backoff that grows while a failure lasts, however many calls
 //!   are waiting.
-//! - A round asks one healthy node for the leaders, and one suspected node to see if it is back.
+//! - A round asks one healthy node for the leaders, and every suspect that a call needs, to see if it
+//!   is back. A firewall's restart can break the connections to all nodes together.
 //! - When a node dies, every client's connection to it breaks at once. So the first round only
-//!   tries that node again, and the second is delayed: by then, clients with other calls will have
+//!   tries the suspects again, and the second is delayed: by then, clients with other calls will have
 //!   received leader updates. The delay is counted from the break, because in a large cluster a
 //!   client may not need the node until later.
 //! - A call that needs the latest map is not a failure, and does not wait for a round.
@@ -99,23 +100,21 @@ impl RefreshScheduler {
         (self.last_round, self.next_round) = (now, now + backoff(self.round, rng));
 
         let requested = std::mem::take(&mut self.requested);
+        let free = requested.into_iter().filter(|node| !self.in_flight.contains_key(node));
+        let (mut nodes, healthy): (Vec<_>, Vec<_>) = free.partition(|&it| router.is_suspect(it));
         if let Some((node, broke)) = self.broken.take()
             && is_new
-            && router.is_suspect(node)
-            && requested.contains(&node)
+            && nodes.contains(&node)
             && let updates_due = broke + backoff(LEADER_UPDATE_ROUND, rng)
             && now < updates_due
         {
             self.next_round = updates_due;
-            return vec![node];
+            return nodes;
         }
         // Ties are broken at random, or else every client would ask the same node first.
-        let mut stalest = |suspect| {
-            let free = requested.iter().copied().filter(|node| !self.in_flight.contains_key(node));
-            free.filter(|&node| router.is_suspect(node) == suspect)
-                .min_by_key(|node| (self.asked.get(node), rng.random::<u32>()))
-        };
-        [stalest(false), stalest(true)].into_iter().flatten().collect()
+        let staleness = |node: &NodeId| (self.asked.get(node), rng.random::<u32>());
+        nodes.extend(healthy.into_iter().min_by_key(staleness));
+        nodes
     }
 
     /// Ends the node's refresh, if one is in flight, and returns when it began.

@@ -15,6 +15,8 @@ mod readers;
 mod recording;
 mod relay;
 mod relayed;
+mod resets;
+mod scripted;
 mod short_ids;
 mod slow_node;
 mod stale_tail;
@@ -75,6 +77,9 @@ pub struct Args {
     /// Run only the random steps, with this many seeds from --seed on
     #[arg(long)]
     seeds: Option<u64>,
+    /// Run only the cases whose nodes the suite plays itself
+    #[arg(long)]
+    scripted: bool,
     /// Where to write the history and the nodes' logs
     #[arg(long, default_value = "target/sdk/conformance")]
     out: PathBuf,
@@ -94,6 +99,10 @@ impl Args {
             for seed in self.seed..self.seed + seeds {
                 relayed::run(&self.kore, &self.libraries, seed, false).await?;
             }
+            return Ok(());
+        }
+        resets::run(&self.libraries).await?;
+        if self.scripted {
             return Ok(());
         }
         relayed::run(&self.kore, &self.libraries, self.seed, true).await?;

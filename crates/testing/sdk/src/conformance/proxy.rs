@@ -64,10 +64,7 @@ impl Proxy {
     async fn serve(self: Arc<Self>, mut client: TcpStream, node: String) -> Result<()> {
         let mut node = TcpStream::connect(node).await?;
         client.set_nodelay(true).and(node.set_nodelay(true))?;
-        let mut opening = vec![client.read_u8().await?];
-        let before = if opening[0] == DESTINATION { DESTINATION_BYTES } else { 0 };
-        opening.resize(before + framed::MAGIC.len(), 0);
-        client.read_exact(&mut opening[1..]).await?;
+        let opening = read_opening(&mut client).await?;
         node.write_all(&opening).await?;
         if opening.ends_with(&framed::MAGIC) {
             self.pipeline(client, node).await
@@ -180,6 +177,15 @@ impl Proxy {
         let unknown = Invalid::UnknownPartition { partition, count: partition };
         (partition > 0 && *times <= REFUSALS).then(|| unknown.into())
     }
+}
+
+/// Returns the destination, if there is one, and the bytes that name the protocol.
+pub async fn read_opening(client: &mut TcpStream) -> Result<Vec<u8>> {
+    let mut opening = vec![client.read_u8().await?];
+    let before = if opening[0] == DESTINATION { DESTINATION_BYTES } else { 0 };
+    opening.resize(before + framed::MAGIC.len(), 0);
+    client.read_exact(&mut opening[1..]).await?;
+    Ok(opening)
 }
 
 /// Returns a frame with its length.

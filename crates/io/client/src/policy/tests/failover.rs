@@ -182,3 +182,11 @@ fn a_quiet_client_with_a_short_timeout_comes_to_suspect_a_frozen_leader() {
         assert_eq!(story.sent_to().last(), Some(&B), "with a timeout of {timeout_ms} ms");
     }
 }
+
+#[test]
+fn connections_that_are_reset_together_are_all_tried_again_in_one_round() {
+    let mut story = Story::new();
+    [A, B, C].into_iter().for_each(|node| story.kill(node));
+    story.put();
+    assert_eq!(story.dispatcher.stats().metadata_refreshes, 3);
+}

@@ -2,7 +2,6 @@ package dev.kore.client;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -145,7 +144,7 @@ final class Monitor {
     return null;
   }
 
-  /** Asks one healthy node for the leaders, and one suspect to see if it is back. */
+  /** Asks one healthy node for the leaders, and every requested suspect to see if it is back. */
   private void refreshRound(long now) {
     round = now > nextRound + BACKOFF_RESET_AFTER ? FIRST_ROUND : round + 1;
     nextRound = now + Time.backoff(round);
@@ -153,14 +152,20 @@ final class Monitor {
     var candidates = new ArrayList<>(requested);
     Collections.shuffle(candidates, ThreadLocalRandom.current());
     requested.clear();
-    var stalest = new HashMap<Boolean, Node>();
+    Node stalest = null;
     for (int id : candidates) {
       Node node = router.nodes.get(id);
       if (node != null && node.dialingSince == 0 && node.refreshingSince == 0) {
-        stalest.merge(node.isSuspect, node, (a, b) -> b.lastAsked < a.lastAsked ? b : a);
+        if (node.isSuspect) {
+          router.refresh(node);
+        } else if (stalest == null || node.lastAsked < stalest.lastAsked) {
+          stalest = node;
+        }
       }
     }
-    stalest.values().forEach(router::refresh);
+    if (stalest != null) {
+      router.refresh(stalest);
+    }
     router.askSeedsIfLost();
     router.broadcast();
   }

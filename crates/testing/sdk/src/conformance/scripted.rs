@@ -1,0 +1,147 @@
+//! Plays a cluster's nodes on loopback, for cases that need many nodes or exact answers. Every get finds
+//! nothing, and every batch commits.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use futures::{SinkExt, StreamExt};
+use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
+use kore_model::{NodeId, PartitionId, Request, Response};
+use kore_sdk_tests::messages::Key;
+use kore_wire::{CallResponse, ClusterDescription, PipelineRequest, framed, pb};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use super::proxy::read_opening;
+use crate::driver::{Access, Driver, Library};
+
+/// Each leads one Raft group.
+pub const NODES: u32 = 12;
+
+pub struct ScriptedCluster {
+    map: Arc<ClusterMap>,
+    /// While this is set, every connection is closed at once.
+    pub is_resetting: watch::Sender<bool>,
+    pub dials: Mutex<Vec<(Instant, NodeId)>>,
+}
+
+/// Runs the case for each library, on a cluster of its own.
+pub async fn for_each(
+    libraries: &[Library],
+    title: &str,
+    case: impl AsyncFn(&ScriptedCluster, &Driver) -> Result<()>,
+) -> Result<()> {
+    let run = async |library| {
+        let cluster = ScriptedCluster::start().await?;
+        let servers = vec![cluster.map.members[&NodeId(1)].address.clone()];
+        case(&cluster, &Driver::start(library, &Access { servers, login: None }).await?).await
+    };
+    let failures = join_all(libraries.iter().map(async |library| {
+        let error = run(library).await.err()?;
+        Some(format!("{} fails the case: {title}: {error:#}", library.name))
+    }));
+    let failures = Vec::from_iter(failures.await.into_iter().flatten());
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    println!("in every library, {title}");
+    Ok(())
+}
+
+impl ScriptedCluster {
+    async fn start() -> Result<Arc<Self>> {
+        let (mut listeners, mut members) = (Vec::new(), Vec::new());
+        for disk in 1..=NODES {
+            let listener = TcpListener::bind("127.0.0.1:0").await?;
+            let address = listener.local_addr()?.to_string();
+            members.push(ClusterMember::new(DiskId(disk.into()), address, ""));
+            listeners.push(listener);
+        }
+        let (partitions, raft_groups) = (2 * NODES, Some(NODES));
+        let settings =
+            ClusterSettings { partitions, raft_groups, nodes: NODES, ..ClusterSettings::default() };
+        let map = ClusterMap::bootstrap(ClusterId(1), settings, members).into();
+        let cluster = Arc::new(Self { map, is_resetting: <_>::default(), dials: <_>::default() });
+        for (listener, node) in listeners.into_iter().zip((1..).map(NodeId)) {
+            let cluster = cluster.clone();
+            tokio::spawn(async move {
+                while let Ok((socket, _)) = listener.accept().await {
+                    cluster.dials.lock().push((Instant::now(), node));
+                    let (cluster, mut reset) = (cluster.clone(), cluster.is_resetting.subscribe());
+                    tokio::spawn(async move {
+                        tokio::select! {
+                            biased;
+                            _ = reset.wait_for(|it| *it) => {}
+                            _ = cluster.serve(node, socket) => {}
+                        }
+                    });
+                }
+            });
+        }
+        Ok(cluster)
+    }
+
+    /// Endless different keys of the partition.
+    pub fn keys(&self, partition: u32) -> impl Iterator<Item = Key> {
+        let is_there = move |key: &String| {
+            self.map.catalog.partition_of_key(key.as_bytes()) == PartitionId(partition)
+        };
+        let keys = (0_u64..).map(|it| it.to_string()).filter(is_there);
+        keys.map(|key| Key { table: "orders".into(), key, routing_key: None })
+    }
+
+    fn describe(&self, node: NodeId) -> pb::ClusterDescription {
+        let (cluster, map) = (self.map.cluster, Some(self.map.clone()));
+        ClusterDescription { cluster, node, map, leaders: Vec::new(), time: None }
+            .encode(self.map.layout())
+    }
+
+    /// The Rust library asks its seed so.
+    async fn describe_by_grpc(&self, node: NodeId, socket: TcpStream) -> Result<()> {
+        let mut connection = h2::server::handshake(socket).await?;
+        while let Some((_request, mut respond)) = connection.accept().await.transpose()? {
+            // The first byte says that the message is not compressed.
+            let (mut message, mut trailers) = (vec![0], http::HeaderMap::new());
+            framed::put_message(&self.describe(node), &mut message);
+            trailers.insert("grpc-status", 0.into());
+            let mut body = respond.send_response(http::Response::new(()), false)?;
+            body.send_data(message.into(), false)?;
+            body.send_trailers(trailers)?;
+        }
+        Ok(())
+    }
+
+    async fn serve(&self, node: NodeId, mut socket: TcpStream) -> Result<()> {
+        socket.set_nodelay(true)?;
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        if first == *b"P" {
+            return self.describe_by_grpc(node, socket).await;
+        }
+        read_opening(&mut socket).await?;
+        let (mut calls, mut responses) = framed::split::<pb::Call, pb::CallResponse>(socket);
+        while let Some(call) = calls.next().await {
+            match call?.into() {
+                PipelineRequest::Describe { correlation_id, .. } => {
+                    let description = Box::new(self.describe(node));
+                    let response = Some(pb::call_response::Response::Description(description));
+                    responses
+                        .send(pb::CallResponse { correlation_id, response, ..<_>::default() })
+                        .await?;
+                }
+                PipelineRequest::Call(call) => {
+                    let response = match call.request {
+                        Request::Get(_) => Response::Row(None),
+                        _ => Response::Final(Ok(<_>::default())),
+                    };
+                    let correlation_id = call.correlation_id;
+                    let response = CallResponse { correlation_id, generated_id: None, response };
+                    responses.send(response.into()).await?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
