@@ -19,7 +19,9 @@ mod wal;
 
 pub use checkpoints::{CheckpointPosition, Checkpoints};
 pub use checksummed::FORMAT;
-pub use disk::{BadSector, Disk, File, MayDiscard, MemoryDisk, RealDisk, create_private_directory};
+pub use disk::{
+    BadSector, Disk, File, MayDiscard, MemoryDisk, RealDisk, WrittenBytes, create_private_directory,
+};
 pub use error::{Error, Result};
 pub use events::{
     CompactionPass, EventLookup, EventStore, EventStoreConfig, Evictable, FetchedEvents, Hole,

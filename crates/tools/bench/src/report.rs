@@ -2,6 +2,7 @@
 //!
 //! A figure that was not measured is `None`, never zero.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::time::Duration;
 
@@ -37,6 +38,9 @@ pub struct Report {
     pub(crate) generator_cpu_us_per_update: Option<f64>,
     pub(crate) disk_bytes_per_update: Option<f64>,
     pub(crate) device_bytes_per_update: Option<f64>,
+    pub(crate) file_bytes_per_update: Option<BTreeMap<String, f64>>,
+    pub(crate) new_bytes_per_update: Option<BTreeMap<String, f64>>,
+    pub(crate) disk_covered_mb: Option<u64>,
     pub(crate) peak_rss_mb: Option<u64>,
     pub(crate) attempts_per_commit: Option<f64>,
     pub(crate) elections: Option<u64>,
@@ -247,6 +251,15 @@ impl Display for Report {
         writeln!(f, "nodes       {cpu} µs of CPU per update; the largest took {memory} MB")?;
         if let Some(bytes) = self.device_bytes_per_update {
             writeln!(f, "disk        {bytes} bytes written per update, by the device's count")?;
+        }
+        if let Some((all, new)) =
+            self.file_bytes_per_update.as_ref().zip(self.new_bytes_per_update.as_ref())
+        {
+            let kinds =
+                Vec::from_iter(all.iter().map(|(kind, bytes)| format!("{kind} {bytes:.0}")));
+            let (new, covered) = (new.values().sum::<f64>(), or_dash(self.disk_covered_mb));
+            writeln!(f, "files       bytes per update: {}", kinds.join(", "))?;
+            writeln!(f, "            {new:.0} of them are new data; the run covered {covered} MB")?;
         }
         let [p50, p99] = [self.lateness_p50_ms, self.lateness_p99_ms].map(or_dash);
         let cpu = or_dash(self.generator_cpu_us_per_update);

@@ -14,6 +14,7 @@ mod memory;
 mod privacy;
 mod real;
 mod writeback;
+mod written;
 
 use std::fmt::Debug;
 use std::ops::Range;
@@ -22,6 +23,7 @@ pub(crate) use aligned::AlignedBuffer;
 pub use memory::{BadSector, MemoryDisk};
 pub use privacy::create_private_directory;
 pub use real::{MayDiscard, RealDisk};
+pub use written::WrittenBytes;
 
 use crate::{Error, Result};
 

@@ -9,12 +9,13 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use super::privacy::{self, create_private_directory};
 use super::writeback::{self, Writeback};
-use super::{Disk, File, directory_of};
+use super::{Disk, File, WrittenBytes, directory_of};
 use crate::{Error, FileOwner, Result};
 
 const LOCK: &str = "lock";
@@ -71,6 +72,8 @@ struct RealFile {
     /// Paces writes. It is `None` for the log and for checkpoints, which bypass the page cache.
     writeback: Option<Arc<Writeback>>,
     failed_reads: FailedReads,
+    /// A size that the file has had. A write below it is counted as an overwrite, with no system call.
+    known_size: AtomicU64,
 }
 
 impl RealDisk {
@@ -134,6 +137,7 @@ impl RealDisk {
             cached,
             direct: None,
             writeback: Some(self.writeback.clone()),
+            known_size: AtomicU64::new(0),
             failed_reads,
         })
     }
@@ -231,6 +235,17 @@ impl Disk for RealDisk {
     }
 }
 
+impl RealFile {
+    fn count_write(&self, offset: u64, len: u64) {
+        let (end, mut size) = (offset + len, self.known_size.load(Relaxed));
+        if end > size {
+            size = self.size().unwrap_or(size);
+            self.known_size.store(size, Relaxed);
+        }
+        WrittenBytes::of(&self.path).add(len, end.saturating_sub(size).min(len));
+    }
+}
+
 impl File for RealFile {
     fn size(&self) -> Result<u64> {
         Ok(self.cached.metadata().map_err(|cause| Error::io(&self.path, cause))?.len())
@@ -284,6 +299,7 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.count_write(offset, bytes.len() as u64);
         if let Some(writeback) = &self.writeback {
             return writeback.write(&self.cached, &self.path, offset, bytes);
         }

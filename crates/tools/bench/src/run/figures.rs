@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
+use super::file_writes::ByKind;
 use super::{FaultImpact, Readings, Run};
 use crate::job::{ACKNOWLEDGED_WITHIN, DELIVERED_WITHIN};
 use crate::load::Shared;
@@ -30,6 +31,12 @@ impl Run<'_> {
         let quantile = |of: &Latencies, quantile| of.quantile_ms(quantile).map(Millis);
         let commits = (tally.commits > 0).then_some(tally.commits as f64);
         let per_update = |amount: Option<f64>| Some(round(amount? / commits?, 1));
+        let by_kind = |all: &ByKind| {
+            all.iter()
+                .map(|(kind, &it)| Some((kind.clone(), per_update(Some(it as f64))?)))
+                .collect()
+        };
+        let file_writes = readings.file_writes.as_ref();
         let micros = |cpu: Option<Duration>| cpu.map(|cpu| cpu.as_secs_f64() * 1e6);
         let (p99, consumer_p99) =
             (quantile(&tally.updates, 0.99), quantile(&tally.deliveries, 0.99));
@@ -59,6 +66,9 @@ impl Run<'_> {
             generator_cpu_us_per_update: per_update(micros(readings.generator_cpu)),
             disk_bytes_per_update: per_update(readings.disk_bytes.map(|bytes| bytes as f64)),
             device_bytes_per_update: per_update(readings.device_bytes.map(|bytes| bytes as f64)),
+            file_bytes_per_update: file_writes.and_then(|it| by_kind(&it.written)),
+            new_bytes_per_update: file_writes.and_then(|it| by_kind(&it.allocated)),
+            disk_covered_mb: readings.covered_bytes.map(|bytes| bytes >> 20),
             peak_rss_mb: readings.peak_rss_bytes.map(|bytes| bytes >> 20),
             attempts_per_commit: readings.attempts.per_commit().map(|ratio| round(ratio, 4)),
             elections: readings.elections,

@@ -5,6 +5,7 @@ mod fault;
 mod fault_impact;
 mod fault_watcher;
 mod figures;
+mod file_writes;
 mod live_totals;
 mod meter;
 mod readings;

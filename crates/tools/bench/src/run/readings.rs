@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::fault::Strike;
 use super::fault_impact::Trace;
 use super::fault_watcher::{FaultWatcher, Outage};
+use super::file_writes::FileWrites;
 use super::{Meter, Run, Testbed, own_cpu};
 use crate::Error;
 use crate::load::{Attempts, Shared};
@@ -22,6 +23,9 @@ pub struct Readings {
     pub peak_rss_bytes: Option<u64>,
     pub disk_bytes: Option<u64>,
     pub device_bytes: Option<u64>,
+    pub file_writes: Option<FileWrites>,
+    /// All the new data since the nodes started.
+    pub covered_bytes: Option<u64>,
     pub elections: Option<u64>,
     pub outages: Vec<Outage>,
     /// A local cluster has one generator, so this never travels.
@@ -63,6 +67,9 @@ impl Run<'_> {
         let shared @ Shared { clock, measured, .. } = &*self.load.shared;
         let disk_used = || self.testbed.map(Testbed::disk_used);
         let written = || self.testbed.and_then(Testbed::device_written);
+        // A fault may restart a node, and its counts with it.
+        let file_writes =
+            async || self.testbed.filter(|_| self.plan.fault.is_none())?.file_writes().await;
         let mut fault_watcher = FaultWatcher::new(self.client, shared, self.progress);
         let mut wait_until = async |due: Instant, meter: &mut Meter| {
             tokio::select! {
@@ -72,14 +79,18 @@ impl Run<'_> {
         };
         wait_until(measured.start, &mut meter).await;
         let first_written = written();
-        let (first, disk) = (meter.read().await, disk_used());
+        let (first, first_writes) = tokio::join!(meter.read(), file_writes());
+        let disk = disk_used();
         let strike = match self.plan.fault.zip(self.testbed) {
             Some((fault, testbed)) => Some(self.strike(fault, testbed, &mut meter).await?),
             None => None,
         };
         wait_until(measured.end, &mut meter).await;
-        let (last_written, last) = (written(), meter.read().await);
+        let last_written = written();
+        let (last, last_writes) = tokio::join!(meter.read(), file_writes());
         Ok(Readings {
+            covered_bytes: last_writes.as_ref().map(|it| it.allocated.values().sum()),
+            file_writes: first_writes.zip(last_writes).and_then(|(a, b)| b.since(&a)),
             device_bytes: first_written.zip(last_written).and_then(|(a, b)| b.checked_sub(a)),
             server_cpu: first.zip(last).map(|(first, last)| last.cpu - first.cpu),
             peak_rss_bytes: last.map(|last| last.peak_rss_bytes),

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::disk;
 use super::fault::Fault;
+use super::file_writes::FileWrites;
 use crate::Error;
 use crate::core_allocation::CoreAllocation;
 use crate::plan::{GiveUp, Local, Plan};
@@ -158,6 +159,14 @@ impl Testbed {
 
     pub fn device_written(&self) -> Option<u64> {
         disk::written(self.dir.path())
+    }
+
+    pub(super) async fn file_writes(&self) -> Option<FileWrites> {
+        let addresses = {
+            let cluster = self.cluster.lock();
+            (0..cluster.nodes()).map(|node| cluster.http_address(node)).collect::<Option<_>>()?
+        };
+        FileWrites::read(addresses).await
     }
 
     pub fn is_disk_full(&self) -> Result<bool, Error> {

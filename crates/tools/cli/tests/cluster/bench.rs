@@ -29,10 +29,13 @@ fn a_run_is_verified_and_gives_every_figure_that_it_measured() {
     assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{report}");
     let measured = "updates_per_s p50_ms p99_ms p999_ms max_ms consumer_p99_ms lateness_p99_ms \
                     server_cpu_us_per_update peak_rss_mb attempts_per_commit elections \
-                    fsync_ms cores";
+                    fsync_ms cores disk_covered_mb";
     for figure in measured.split(' ') {
         assert!(report[figure].as_f64().is_some_and(|number| number >= 0.0), "{figure}: {report}");
     }
+    // Each of three replicas logs at least the values: 60, 200 and 300 bytes.
+    assert!(report["file_bytes_per_update"]["log"].as_f64().unwrap() > 1680.0, "{report}");
+    assert!(report["new_bytes_per_update"]["events"].is_number(), "{report}");
     for figure in ["write_pause_ms", "bystander_consumer_pause_ms", "recovery_s", "catch_up_s"] {
         assert_eq!(report.get(figure), Some(&Value::Null), "{figure}");
     }

@@ -12,6 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use kore_control::QuotaShares;
 use kore_model::Collection;
+use kore_storage::WrittenBytes;
 use kore_wire::{CollectionSizes, NodeStatus, ReplicaStatus, TierStatus};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -96,6 +97,14 @@ fn disk_and_network(out: &mut Exposition) {
         .value(total(|it| &it.syncs_started).saturating_sub(syncs.count()));
     out.counter("kore_wal_written_bytes_total", "Bytes written to the WAL, without its framing.")
         .value(total(|it| &it.wal_bytes));
+    out.counter("kore_file_written_bytes_total", "Bytes written to the data directory's files.");
+    for (kind, bytes) in WrittenBytes::by_kind() {
+        out.labelled(&[("kind", kind)], bytes.all());
+    }
+    out.counter("kore_file_allocated_bytes_total", "Written bytes that made a file longer.");
+    for (kind, bytes) in WrittenBytes::by_kind() {
+        out.labelled(&[("kind", kind)], bytes.allocated());
+    }
 
     out.counter("kore_socket_bytes_total", "Bytes on framed connections, before encryption.");
     for (l, link) in SOCKET_KINDS.into_iter().enumerate() {
