@@ -449,7 +449,9 @@ impl SubBatchMeta {
             |what: fn(&BatchPart<'a>) -> bool| parts.clone().into_iter().any(|it| what(&it.1));
         let (has_id, has_events, adds) =
             (header.id.is_some(), has(BatchPart::is_event), has(BatchPart::adds));
-        let at = header.encode(parts, locking, sub_batches);
+        let mut writer = kore_partition::SubBatchWriter::new(&header, locking, sub_batches);
+        parts.into_iter().for_each(|(number, part)| writer.push(*number, part));
+        let at = writer.finish();
         Self { group, at: at.start as u32..at.end as u32, has_id, has_events, adds }
     }
 }

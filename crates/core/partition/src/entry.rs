@@ -170,7 +170,9 @@ impl RaftGroupState {
             RaftGroupCommand::Prepare { attempt, priority, sub_batch }
             | RaftGroupCommand::TtlPrepare { attempt, priority, sub_batch, .. }
             | RaftGroupCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
-                let sub_batch = &SubBatchRef::open(sub_batch, entry).ok_or(MALFORMED)?;
+                let converted = &mut None;
+                let sub_batch =
+                    &SubBatchRef::open_any(sub_batch, entry, converted).ok_or(MALFORMED)?;
                 let (is_unchecked, begins_ttl) = match *command {
                     RaftGroupCommand::TtlPrepare { is_checked, .. } => (!is_checked, true),
                     RaftGroupCommand::UncheckedPrepare { .. } => (true, false),
@@ -183,7 +185,9 @@ impl RaftGroupState {
                 }
             }
             RaftGroupCommand::Decide(ref mut decide) => {
-                let sub_batch = &SubBatchRef::open(decide.sub_batch, entry).ok_or(MALFORMED)?;
+                let converted = &mut None;
+                let sub_batch =
+                    &SubBatchRef::open_any(decide.sub_batch, entry, converted).ok_or(MALFORMED)?;
                 let result = self.decide(decide, sub_batch, out);
                 if is_leader {
                     out.push(ApplyOutput::Decided { attempt: decide.attempt, result });

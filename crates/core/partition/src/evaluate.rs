@@ -48,7 +48,7 @@ impl RaftGroupState {
         sub_batch: &SubBatchRef,
         precheck: &Precheck,
     ) -> Result<PartResults, EvalError> {
-        if let Some(id) = sub_batch.id {
+        if let Some(id) = sub_batch.id() {
             self.check_id(id)?;
         }
         if !self.dropped.is_empty()
@@ -110,7 +110,7 @@ impl RaftGroupState {
                 BatchPart::Read(key) => {
                     let row = self.read(key);
                     read_bytes += row.as_ref().map_or(0, |row| row.value.len());
-                    if read_bytes > sub_batch.read_bytes_max {
+                    if read_bytes > sub_batch.read_bytes_max() {
                         return Err(AbortReason::ReadsTooLarge.into());
                     }
                     results.push(number, PartResult::Read(row.map(Box::new)));

@@ -31,7 +31,7 @@ impl RaftGroupState {
     /// has a request ID.
     pub(crate) fn fence_stops(&self, own: &SubBatchRef, participants: &Participants) -> bool {
         let only_reads =
-            || own.id.is_none() && !own.writes() && !participants.iter().any(|it| it.has_id);
+            || !own.has_id() && !own.writes() && !participants.iter().any(|it| it.has_id);
         self.is_fenced() && !(self.fence_passes_reads && only_reads())
     }
 

@@ -55,7 +55,7 @@ impl RaftGroupState {
         }
         // Rule 4: check the request ID before the votes, because a retry of a committed batch fails
         // its own conditions.
-        if let Some(id) = &sub_batch.id
+        if let Some(id) = &sub_batch.id()
             && let Some(duplicate) = self.judge_id(id)
         {
             self.release(attempt);
@@ -83,7 +83,7 @@ impl RaftGroupState {
             }
         }
         // Another copy of a late one may have committed, so a vote against it is no outcome.
-        let on_abort = |reason: &AbortReason| match sub_batch.id {
+        let on_abort = |reason: &AbortReason| match sub_batch.id() {
             Some(id) if self.is_misdated(&id) => EvalError::Duplicate(Duplicate::TooOld),
             Some(id) if id.lifetime.is_from_future(self.time()) => Duplicate::FromFuture.into(),
             Some(id) if self.may_be_too_old(&id) => EvalError::InDoubt,
@@ -91,7 +91,7 @@ impl RaftGroupState {
         };
         let evaluated = votes.as_ref().map_err(on_abort).and_then(|away| {
             let own = self.evaluate(attempt, sub_batch, &self.precheck(sub_batch))?;
-            if own.read_bytes() + away.read_bytes() > sub_batch.read_bytes_max {
+            if own.read_bytes() + away.read_bytes() > sub_batch.read_bytes_max() {
                 return Err(AbortReason::ReadsTooLarge.into());
             }
             Ok((own, away))
@@ -142,7 +142,7 @@ impl RaftGroupState {
         self.release(attempt);
         // Rule 5: store an abort too. Otherwise a delayed copy of the batch could commit after the
         // caller had been told that it aborted.
-        if let Some(id) = &sub_batch.id {
+        if let Some(id) = &sub_batch.id() {
             self.remember(id, &outcome);
         }
         let committed = (!participants.is_empty()).then(|| self.commit_time());

@@ -166,7 +166,7 @@ impl RaftGroupState {
         let mut blockers = sub_batch.locks().flat_map(|it| self.locks.blockers(attempt, it));
         blockers.any(|blocker| self.intents.all[&blocker].priority < priority && stays(blocker))
             // Rule 4: a retry is told its outcome, whatever is locked.
-            && sub_batch.id.is_none_or(|id| self.duplicate(&id).is_none())
+            && sub_batch.id().is_none_or(|id| self.duplicate(&id).is_none())
     }
 
     /// The size of the values that the intents have read, and keep.
@@ -182,14 +182,14 @@ impl RaftGroupState {
             #[inline(always)]
             |_, part| {
                 if let crate::BatchPart::Read(key) = *part
-                    && bytes <= Some(sub_batch.read_bytes_max)
+                    && bytes <= Some(sub_batch.read_bytes_max())
                 {
                     *bytes.get_or_insert(0) += self.row(key).map_or(0, |row| row.value.len());
                 }
             },
         );
         // Rule 4: a retry reads nothing, and is told its outcome.
-        bytes.filter(|_| sub_batch.id.is_none_or(|id| self.duplicate(&id).is_none()))
+        bytes.filter(|_| sub_batch.id().is_none_or(|id| self.duplicate(&id).is_none()))
     }
 
     /// Creates an intent, and adds it to the back of the queue of each lock that it needs.
@@ -265,7 +265,7 @@ impl RaftGroupState {
             } else {
                 rare!("a queued prepare got its locks");
                 let sub_batch = &intent.sub_batch.open();
-                let evaluated = match sub_batch.id.and_then(|id| self.judge_id(&id)) {
+                let evaluated = match sub_batch.id().and_then(|id| self.judge_id(&id)) {
                     Some(duplicate) => Err(duplicate.into()),
                     None => self.evaluate(attempt, sub_batch, &self.precheck(sub_batch)),
                 };

@@ -69,9 +69,8 @@ pub use epoch::{EpochStart, epoch, first_term};
 pub use kore_model::Collection;
 pub use kore_time::{TimeBasis, TimeBounds};
 pub use local_read::{LocalRead, ReadTime};
-pub use locks::AddLocking;
 pub use output::{Ack, ApplyOutput, DecideResult, Vote};
-pub use part::{BatchPart, ChangeRef, KeyRef, RowKey};
+pub use part::{BatchPart, ChangeRef, EventRef, ExpectRef, KeyRef, RowKey};
 pub use partition::{RaftGroupState, RaftGroupStats};
 pub use regroup::{InFlight, RegroupError, Regrouped, regrouping_entries, settling_entries};
 pub use request_ids::Duplicate;
@@ -80,7 +79,10 @@ pub use results::PartResults;
 pub use scan::PageRead;
 pub use snapshots::{SnapshotCommand, SnapshotKey, SnapshotMemory};
 pub use staged::{StagedRows, check_staged, encode_staged};
-pub use sub_batch::{IdLifetime, RequestIdPart, SubBatch, SubBatchHeader};
+pub use sub_batch::{
+    AddLocking, IdLifetime, Kinds, Op, OpKind, RequestIdPart, SubBatch, SubBatchHeader,
+    SubBatchWriter,
+};
 pub use ttl_start::CommitTime;
 pub use txn_record::{Participant, Participants, TxnRecord};
 pub use unordered::Unordered;
@@ -107,7 +109,8 @@ pub struct EncodedTypes<'a> {
     #[serde(borrow)]
     item: checkpoint::Item<'a>,
     command: RaftGroupCommand,
-    sub_batch: (SubBatchHeader, u32, BatchPart<'a>),
+    legacy_sub_batch: (SubBatchHeader, u32, sub_batch::legacy::LegacyPart<'a>),
+    staged_event: kore_model::Event,
     stored_outcome: kore_model::FinalOutcome,
     tier_key: tier::TierKey,
     logged_sizes: kore_model::EventSizes,

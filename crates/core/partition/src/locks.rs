@@ -3,22 +3,19 @@
 //! Holders and waiters share one queue, in order of arrival. A lock is granted when nothing ahead
 //! of it conflicts. A new request therefore treats waiters as holders, and cannot starve them.
 
-use std::cmp::Reverse;
-
 use kore_model::{EventLogId, Layout, StreamId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::hash_index::KeyHash;
-use crate::part::ChangeRef;
 use crate::slab_map::SlabMap;
-use crate::{Attempt, BatchPart, KeyRef, RequestIdPart, StagedRows};
+use crate::{Attempt, KeyRef, RequestIdPart};
 
 /// The hash of the key, stream or request ID that is locked. A collision only causes a needless
 /// conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct LockTarget(u64);
+pub(crate) struct LockTarget(pub u64);
 
 /// How a lock is held. Reads share a lock with reads, and adds with adds. All other pairs conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,28 +41,12 @@ pub(crate) enum LockMode {
     HeldRead,
 }
 
-/// How a sub-batch's adds lock their counters. Unless they are shared, its reads' locks are held too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AddLocking {
-    /// Unbounded and escrow adds share their locks, unless their table has a change stream.
-    Shared,
-    /// Every add locks its key as a put does.
-    Exclusive,
-    /// Unbounded adds share their locks only with each other, and hold them as a put does. Other adds
-    /// lock exclusively, as do those whose batch reads or checks the counter. It needs cluster version 3.
-    Held,
-}
-
 /// One lock that a sub-batch needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {
     pub target: LockTarget,
     pub mode: LockMode,
 }
-
-/// A [`Lock`] is encoded as 8 bytes of target, 1 of mode and 8 of the mode's number. If the mode has this
-/// bit, the number is 0 and is left out.
-const NO_NUMBER: u8 = 0x80;
 
 /// The queue of holders and waiters for each target that is locked.
 #[derive(Clone, Debug, Default, Hash)]
@@ -88,160 +69,29 @@ impl LockTarget {
     }
 
     /// A stream on the group's first partition. Intents from before groups had others hold this lock.
-    fn first_log(stream: StreamId) -> Self {
+    pub fn first_log(stream: StreamId) -> Self {
         Self(xxh3_64_with_seed(&stream.0.to_le_bytes(), u64::MAX))
     }
 
-    fn later_log(log: EventLogId) -> Self {
+    pub fn later_log(log: EventLogId) -> Self {
         let both = u64::from(log.partition.0) << 32 | u64::from(log.stream.0);
         Self(xxh3_64_with_seed(&both.to_le_bytes(), u64::MAX))
     }
 }
 
 impl Lock {
-    /// The locks that a sub-batch needs, without duplicates. A target with a [`LockMode::Replace`]
-    /// lock gets no other, since that one excludes everything and is held the longest.
-    pub fn all<'a>(
-        id: Option<RequestIdPart>,
-        parts: impl Iterator<Item = &'a BatchPart<'a>>,
-        adds: AddLocking,
-    ) -> SmallVec<[Self; 4]> {
-        let mut locks = SmallVec::<[_; 4]>::new();
-        id.into_iter().for_each(|id| locks.push(Self::of_id(id)));
-        for part in parts {
-            // A change stream publishes each sum, so its adds must be applied in their serial order.
-            if let BatchPart::Write(key, change) = *part
-                && (adds != AddLocking::Shared || key.table.change_stream().is_some())
-            {
-                let may_share = adds == AddLocking::Held && key.table.change_stream().is_none();
-                let mode = match change {
-                    ChangeRef::Add(add) if may_share && !add.is_bounded() => {
-                        LockMode::HeldAdd(add.delta)
-                    }
-                    _ => LockMode::Replace,
-                };
-                locks.push(Self { target: LockTarget::row(key), mode });
-                continue;
-            }
-            locks.push(Self::of_part(part));
-            Self::push_bounds(part, &mut locks);
-        }
-        locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
-        locks.dedup_by(|it, kept| {
-            // An add commutes with others only if its batch does not look at the counter.
-            if it.target == kept.target && matches!(kept.mode, LockMode::HeldAdd(_)) {
-                kept.mode = LockMode::Replace;
-            }
-            it == kept || *kept == Self { mode: LockMode::Replace, ..*it }
-        });
-        if adds != AddLocking::Shared {
-            let reads = locks.iter_mut().filter(|lock| lock.mode == LockMode::Read);
-            reads.for_each(|lock| lock.mode = LockMode::HeldRead);
-        }
-        locks
-    }
-
     pub fn of_id(id: RequestIdPart) -> Self {
-        Self {
-            target: LockTarget(xxh3_64_with_seed(&id.digest, u64::MAX)),
-            mode: LockMode::Replace,
-        }
+        Self::of_digest(&id.digest)
     }
 
-    fn of_part(part: &BatchPart) -> Self {
-        let (target, mode) = match *part {
-            BatchPart::Expect(key, _) | BatchPart::Read(key) | BatchPart::CheckOwner(key, _) => {
-                (LockTarget::row(key), LockMode::Read)
-            }
-            BatchPart::NextOffset(stream, _) => (LockTarget::first_log(stream), LockMode::Read),
-            BatchPart::NextOffsetIn(log, _) => (LockTarget::later_log(log), LockMode::Read),
-            BatchPart::Write(key, change) => (LockTarget::row(key), LockMode::of(change)),
-            BatchPart::CommitOffset(key, ..) => (LockTarget::row(key), LockMode::Replace),
-            BatchPart::Event(stream, ..)
-            | BatchPart::Publish(StagedRows {
-                log: EventLogId { stream, .. },
-                is_first_log: true,
-                ..
-            }) => (LockTarget::first_log(stream), LockMode::Add(0)),
-            BatchPart::Bundle(it) if it.is_first_log => {
-                (LockTarget::first_log(it.log.stream), LockMode::Add(0))
-            }
-            BatchPart::Bundle(it) => (LockTarget::later_log(it.log), LockMode::Add(0)),
-            BatchPart::EventIn(log, ..) | BatchPart::Publish(StagedRows { log, .. }) => {
-                (LockTarget::later_log(log), LockMode::Add(0))
-            }
-        };
-        Self { target, mode }
-    }
-
-    /// Adds the locks that guard an escrow add's bounds. The least possible value counts the add's own
-    /// delta only if that is negative, so a positive one lowers the floor. A ceiling is the reverse.
+    /// The lock on the request ID with this digest.
     #[inline]
-    fn push_bounds(part: &BatchPart, locks: &mut SmallVec<[Self; 4]>) {
-        let BatchPart::Write(key, ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add)) = *part
-        else {
-            return;
-        };
-        let floor = add.floor.map(|it| LockMode::Floor(it.saturating_sub(add.delta.max(0))));
-        let ceiling = add.ceiling.map(|it| LockMode::Ceiling(it.saturating_sub(add.delta.min(0))));
-        let target = LockTarget::row(key);
-        locks.extend(floor.into_iter().chain(ceiling).map(|mode| Self { target, mode }));
-    }
-
-    pub fn pack(self, out: &mut Vec<u8>) {
-        let (mode, number) = match self.mode {
-            LockMode::Read => (0, 0),
-            LockMode::Add(delta) => (1, delta),
-            LockMode::Update => (2, 0),
-            LockMode::Replace => (3, 0),
-            LockMode::Floor(floor) => (4, floor),
-            LockMode::Ceiling(ceiling) => (5, ceiling),
-            LockMode::HeldAdd(delta) => (6, delta),
-            LockMode::HeldRead => (7, 0),
-        };
-        out.extend_from_slice(&self.target.0.to_le_bytes());
-        if number == 0 {
-            out.push(mode | NO_NUMBER);
-        } else {
-            out.push(mode);
-            out.extend_from_slice(&number.to_le_bytes());
-        }
-    }
-
-    /// Takes a lock from the start of the bytes.
-    #[inline(always)]
-    pub fn unpack(packed: &mut &[u8]) -> Option<Self> {
-        let (&[target @ .., mode], mut rest) = packed.split_first_chunk::<9>()?;
-        let mut number = &[0; 8];
-        if mode & NO_NUMBER == 0 {
-            (number, rest) = rest.split_first_chunk()?;
-        }
-        *packed = rest;
-        let number = i64::from_le_bytes(*number);
-        let mode = match mode & !NO_NUMBER {
-            0 => LockMode::Read,
-            1 => LockMode::Add(number),
-            2 => LockMode::Update,
-            4 => LockMode::Floor(number),
-            5 => LockMode::Ceiling(number),
-            6 => LockMode::HeldAdd(number),
-            7 => LockMode::HeldRead,
-            _ => LockMode::Replace,
-        };
-        Some(Self { target: LockTarget(u64::from_le_bytes(target)), mode })
+    pub fn of_digest(digest: &[u8; 16]) -> Self {
+        Self { target: LockTarget(xxh3_64_with_seed(digest, u64::MAX)), mode: LockMode::Replace }
     }
 }
 
 impl LockMode {
-    fn of(change: ChangeRef) -> Self {
-        match change {
-            ChangeRef::Put { .. } | ChangeRef::Delete => LockMode::Replace,
-            ChangeRef::Add(add) if add.is_bounded() => LockMode::Update,
-            ChangeRef::Add(add) => LockMode::Add(add.delta),
-            ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add) => LockMode::Add(add.delta),
-        }
-    }
-
     pub fn is_read(self) -> bool {
         matches!(self, Self::Read | Self::HeldRead)
     }

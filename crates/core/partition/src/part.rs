@@ -14,11 +14,11 @@ use kore_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::StagedRows;
+use crate::codec::{Codec, Reader};
 use crate::table::RowRef;
 
 /// One condition, read, write, event or offset commit of a batch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(bound(deserialize = "'de: 'a"))]
+#[derive(Clone, Copy, Debug)]
 pub enum BatchPart<'a> {
     Expect(KeyRef<'a>, ExpectRef<'a>),
     /// The stream's next event on the group's first partition must get this offset.
@@ -29,7 +29,7 @@ pub enum BatchPart<'a> {
     Event(StreamId, StreamPartition, EventRef<'a>),
     /// The row must name this member and generation as the owner of a stream partition. This fences
     /// a replaced member of a consumer group.
-    CheckOwner(KeyRef<'a>, #[serde(with = "serde_bytes")] &'a [u8]),
+    CheckOwner(KeyRef<'a>, &'a [u8]),
     /// Sets the committed offset in the row to the second offset. If the first is given, the row
     /// must have that offset now.
     CommitOffset(KeyRef<'a>, Option<Offset>, Offset),
@@ -95,16 +95,23 @@ pub enum ChangeRef<'a> {
 }
 
 /// A borrowed [`Event`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(bound(deserialize = "'de: 'a"))]
+#[derive(Clone, Copy, Debug)]
 pub struct EventRef<'a> {
-    pub(crate) key: Field<'a>,
-    pub(crate) value: Field<'a>,
-    pub(crate) headers: Vec<(&'a str, Field<'a>)>,
-    pub(crate) created: Option<Timestamp>,
+    pub key: Option<&'a [u8]>,
+    pub value: Option<&'a [u8]>,
+    pub(crate) extras: EventExtras<'a>,
 }
 
-type Field<'a> = Option<&'a serde_bytes::Bytes>;
+/// An event's headers and the time of its creation.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum EventExtras<'a> {
+    None,
+    Given(&'a Event),
+    /// The encoding of [`DecodedExtras`].
+    Encoded(&'a [u8]),
+}
+
+type DecodedExtras<'a> = (Vec<(&'a str, Option<&'a [u8]>)>, Option<Timestamp>);
 
 impl<'a> BatchPart<'a> {
     /// The condition that the log's next event gets this offset.
@@ -225,15 +232,74 @@ impl ExpectRef<'_> {
 
 impl EventRef<'_> {
     /// The event as slices of `buffer`, from which it was decoded.
-    pub(crate) fn to_shared(&self, buffer: &Bytes) -> Event {
-        let keep = |field: Field| field.map(|field| buffer.slice_ref(field));
-        let header = |&(name, value): &(&str, _)| Header { name: name.into(), value: keep(value) };
-        let headers = if self.headers.is_empty() {
-            Vec::new()
-        } else {
-            self.headers.iter().map(header).collect()
+    #[inline]
+    pub(crate) fn to_shared(self, buffer: &Bytes) -> Event {
+        let keep = |field: Option<&[u8]>| field.map(|field| buffer.slice_ref(field));
+        let (headers, created) = match self.extras {
+            EventExtras::None => (Vec::new(), None),
+            extras => extras.to_shared(buffer),
         };
-        Event { key: keep(self.key), value: keep(self.value), headers, created: self.created }
+        Event { key: keep(self.key), value: keep(self.value), headers, created }
+    }
+}
+
+impl<'a> EventExtras<'a> {
+    /// No headers and no time.
+    const EMPTY: &'static [u8] = &[0, 0];
+
+    /// Takes them from the start of the bytes, and checks them.
+    #[inline(never)]
+    fn take(from: &mut Reader<'a>) -> Option<Self> {
+        let all = from.0;
+        for _ in 0..from.read::<usize>()? {
+            str::from_utf8(from.read()?).ok()?;
+            from.read::<Option<&[u8]>>()?;
+        }
+        from.read::<Option<Timestamp>>()?;
+        let bytes = &all[..all.len() - from.0.len()];
+        Some(if bytes == Self::EMPTY { Self::None } else { Self::Encoded(bytes) })
+    }
+
+    #[inline]
+    pub fn check(self) -> Option<()> {
+        let Self::Encoded(bytes) = self else { return Some(()) };
+        let mut rest = Reader(bytes);
+        Self::take(&mut rest).and(rest.0.is_empty().then_some(()))
+    }
+
+    #[inline(never)]
+    fn to_shared(self, buffer: &Bytes) -> (Vec<Header>, Option<Timestamp>) {
+        let bytes = match self {
+            Self::None => Self::EMPTY,
+            Self::Given(event) => return (event.headers.clone(), event.created),
+            Self::Encoded(bytes) => bytes,
+        };
+        let (headers, created): DecodedExtras = Reader(bytes).read().expect("they were checked");
+        let header = |(name, value): (&str, Option<&[u8]>)| Header {
+            name: name.into(),
+            value: value.map(|value| buffer.slice_ref(value)),
+        };
+        (headers.into_iter().map(header).collect(), created)
+    }
+}
+
+/// The encoding is postcard's of an [`Event`].
+impl<'a> Codec<'a> for EventRef<'a> {
+    fn read(from: &mut Reader<'a>) -> Option<Self> {
+        Some(Self { key: from.read()?, value: from.read()?, extras: EventExtras::take(from)? })
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        (self.key, self.value).write(out);
+        match self.extras {
+            EventExtras::None => out.extend_from_slice(EventExtras::EMPTY),
+            EventExtras::Encoded(bytes) => out.extend_from_slice(bytes),
+            EventExtras::Given(Event { headers, created, .. }) => {
+                headers.len().write(out);
+                headers.iter().for_each(|it| (it.name.as_bytes(), it.value.as_deref()).write(out));
+                created.write(out);
+            }
+        }
     }
 }
 
@@ -266,10 +332,10 @@ impl<'a> From<&'a Mutation> for ChangeRef<'a> {
 }
 
 impl<'a> From<&'a Event> for EventRef<'a> {
+    #[inline]
     fn from(event: &'a Event) -> Self {
-        let field = |field: &'a Option<Bytes>| field.as_deref().map(serde_bytes::Bytes::new);
-        let headers = event.headers.iter().map(|it| (it.name.as_str(), field(&it.value)));
-        let (key, value) = (field(&event.key), field(&event.value));
-        Self { key, value, headers: headers.collect(), created: event.created }
+        let has_extras = !event.headers.is_empty() || event.created.is_some();
+        let extras = if has_extras { EventExtras::Given(event) } else { EventExtras::None };
+        Self { key: event.key.as_deref(), value: event.value.as_deref(), extras }
     }
 }

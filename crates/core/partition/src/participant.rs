@@ -52,7 +52,7 @@ impl RaftGroupState {
         if precheck.depends_on_time && kind.is_unchecked {
             return Vote::Conflict.into();
         }
-        if let Some(id) = &sub_batch.id
+        if let Some(id) = &sub_batch.id()
             && let Some(duplicate) = self.judge_id(id)
         {
             let is_settled = self.is_settled(id, &duplicate);
@@ -85,7 +85,7 @@ impl RaftGroupState {
         let vote = match evaluated {
             Ok(results) => Vote::Yes { position, results },
             Err(EvalError::Abort(reason)) => {
-                Vote::No { position: sub_batch.id.map(|_| position), reason }
+                Vote::No { position: sub_batch.id().map(|_| position), reason }
             }
             Err(EvalError::Duplicate(duplicate)) => Vote::Duplicate(duplicate),
             Err(EvalError::Conflict) => Vote::Conflict,
@@ -100,9 +100,9 @@ impl RaftGroupState {
                 }
             }
             Vote::No { position: Some(_), .. } => {
-                let id = sub_batch.id.map(Lock::of_id);
+                let id = sub_batch.id().map(Lock::of_id);
                 self.unlock(attempt, sub_batch.locks().filter(|&lock| Some(lock) != id));
-                intent.sub_batch = SubBatch::id_only(sub_batch.id);
+                intent.sub_batch = SubBatch::id_only(sub_batch.id());
             }
             _ => {
                 self.unlock(attempt, sub_batch.locks());
@@ -231,7 +231,7 @@ impl RaftGroupState {
         outcome: Option<&FinalOutcome>,
     ) {
         self.unlock(attempt, sub_batch.locks());
-        if let Some(id) = &sub_batch.id {
+        if let Some(id) = &sub_batch.id() {
             let outcome = outcome.expect("the ID's partition is told the outcome");
             self.remember(id, outcome);
         }

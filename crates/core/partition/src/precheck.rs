@@ -44,7 +44,7 @@ impl RaftGroupState {
                 (None, _) => has_more_to_evaluate = true,
             },
         );
-        let depends_on_time = meets_ttl || sub_batch.id.is_some();
+        let depends_on_time = meets_ttl || sub_batch.has_id();
         Precheck { meets_ttl, depends_on_time, has_more_to_evaluate, blind_writes }
     }
 }

@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use bytes::Bytes;
 
 use crate::hash_index::KeyHash;
-use crate::sub_batch::SubBatchRef;
+use crate::sub_batch::{Op, SubBatchRef};
 use crate::table::Table;
 use crate::{KeyRef, RaftGroupCommand, RaftGroupState, RowKey};
 
@@ -84,19 +84,11 @@ impl RaftGroupState {
 
     #[inline(always)]
     fn prefetch_indexes<'a>(&'a self, sub_batch: &SubBatchRef, rows: &mut Rows<'a>) {
-        if let Some(id) = &sub_batch.id {
+        if let Some(id) = &sub_batch.id() {
             self.request_ids.prefetch(id);
         }
-        // Each row has a lock, so the parts after that many rows are mostly about the same ones.
-        let mut left = sub_batch.lock_count.checked_sub(sub_batch.id.iter().len() + 1);
-        sub_batch.try_for_each_part(
-            #[inline(always)]
-            |_, part| {
-                self.prefetch_row_index(part.key()?, rows)?;
-                left = Some(left?.checked_sub(1)?);
-                Some(())
-            },
-        );
+        let mut keys = sub_batch.ops().take_while(|op| op.is_on_row()).map(Op::key);
+        keys.try_for_each(|key| self.prefetch_row_index(key, rows));
     }
 
     #[inline(never)]

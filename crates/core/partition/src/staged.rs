@@ -12,6 +12,7 @@ use kore_model::transaction::{TransactionTable, head_of, staged_row};
 use kore_model::{Event, EventLogId, Invalid, StreamPartition, limits};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{Codec, Reader};
 use crate::intent::{Intent, IntentState};
 use crate::locks::{LockTarget, Locks};
 use crate::output::Outputs;
@@ -48,7 +49,7 @@ pub(crate) struct PublishStep {
 /// Returns the value of a staged row.
 pub fn encode_staged(events: &[Event]) -> Bytes {
     let mut value = Vec::with_capacity(events.iter().map(|it| it.size() + 16).sum());
-    events.iter().for_each(|event| crate::encode(&EventRef::from(event), &mut value));
+    events.iter().for_each(|event| EventRef::from(event).write(&mut value));
     value.into()
 }
 
@@ -56,7 +57,7 @@ pub fn encode_staged(events: &[Event]) -> Bytes {
 pub fn check_staged(value: &Bytes) -> Result<(), Invalid> {
     let (mut events, mut headers, mut bytes) = (0, 0, 0);
     for event in decode_staged(value) {
-        let event = event.or(Err(Invalid::Malformed("a staged row is not events".into())))?;
+        let event = event.ok_or_else(|| Invalid::Malformed("a staged row is not events".into()))?;
         (events, headers) = (events + 1, headers + event.headers.len());
         bytes += limits::check_event(&event)?;
     }
@@ -65,12 +66,13 @@ pub fn check_staged(value: &Bytes) -> Result<(), Invalid> {
     limits::at_most("a batch's size in bytes", bytes, limits::BATCH_BYTES).map(drop)
 }
 
-fn decode_staged(value: &Bytes) -> impl Iterator<Item = postcard::Result<Event>> {
-    let mut rest = &value[..];
+/// It ends with a `None` if the value is malformed.
+fn decode_staged(value: &Bytes) -> impl Iterator<Item = Option<Event>> {
+    let mut rest = Reader(value);
     std::iter::from_fn(move || {
-        let next = Some(std::mem::take(&mut rest)).filter(|it| !it.is_empty())?;
-        Some(postcard::take_from_bytes::<EventRef>(next).map(|(event, after)| {
-            rest = after;
+        let mut next = Some(Reader(std::mem::take(&mut rest.0))).filter(|it| !it.0.is_empty())?;
+        Some(next.read().map(|event: EventRef| {
+            rest = next;
             event.to_shared(value)
         }))
     })

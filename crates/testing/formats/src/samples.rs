@@ -6,31 +6,46 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId};
 use kore_model::{
-    Add, Event, NodeId, Offset, PartitionId, RaftGroupId, StreamId, TableId, Term, Timestamp,
+    Add, Event, EventLogId, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,
+    TableId, Term, Timestamp,
 };
 use kore_partition::{
-    BatchPart, ChangeRef, EntryBuilder, KeyRef, RaftGroupCommand, SubBatchHeader, TimeBounds,
+    BatchPart, ChangeRef, EntryBuilder, IdLifetime, KeyRef, RaftGroupCommand, RequestIdPart,
+    SubBatch, SubBatchHeader, TimeBounds,
 };
 use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, MemoryDisk, Wal, WalConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// What is both logged and sent: an entry's time bounds, and a sub-batch with every kind of lock.
+/// What is both logged and sent: an entry's time bounds, and a sub-batch with its fixed layouts.
 pub fn entries() -> Vec<String> {
     let time = TimeBounds { earliest: Timestamp(1), latest: Timestamp(2) };
     let key = |bytes| KeyRef { table: TableId(1), bytes };
     let bounded = Add { delta: 1, floor: Some(-2), ceiling: Some(3) };
+    let log = EventLogId { stream: StreamId(2), partition: PartitionId(3) };
+    let (plain, dated) =
+        (Event::new("k", "v"), Event { created: Some(Timestamp(4)), ..Event::default() });
+    let put = |ttl| ChangeRef::Put { value: b"value", ttl };
     let parts = [
+        (1, BatchPart::NextOffsetIn(log, Offset(5))),
         (0, BatchPart::Expect(key(b"b"), (&kore_model::Expect::Present).into())),
         (0, BatchPart::Read(key(b"a"))),
         (1, BatchPart::Write(key(b"b"), ChangeRef::Delete)),
         (2, BatchPart::Write(key(b"c"), ChangeRef::Add(Add::unbounded(-4)))),
         (3, BatchPart::Write(key(b"d"), ChangeRef::Add(bounded))),
         (4, BatchPart::Write(key(b"e"), ChangeRef::Escrow(bounded))),
+        (5, BatchPart::Write(key(b"f"), put(Some(Duration::from_secs(1))))),
+        (2, BatchPart::Expect(key(b"g"), (&kore_model::Expect::Absent).into())),
+        (6, BatchPart::Write(key(b"g"), put(None))),
+        (0, BatchPart::Event(log.stream, StreamPartition(1), (&plain).into())),
+        (1, BatchPart::EventIn(log, StreamPartition(1), (&dated).into())),
+        (0, BatchPart::CheckOwner(key(b"h"), b"owner")),
+        (0, BatchPart::CommitOffset(key(b"i"), Some(Offset(1)), Offset(2))),
     ];
-    let mut sub_batch = Vec::new();
-    SubBatchHeader::default().encode(&parts, kore_partition::AddLocking::Shared, &mut sub_batch);
+    let lifetime = IdLifetime::Chosen { keep: Duration::from_secs(1) };
+    let id = Some(RequestIdPart { digest: [1; 16], fingerprint: [2; 8], lifetime });
+    let sub_batch = SubBatch::new(SubBatchHeader { id, read_limit: Some(3) }, &parts);
     let entry = EntryBuilder::new(&RaftGroupCommand::Expire).finish(time);
-    vec![line("an entry", &entry), line("a sub-batch", &sub_batch)]
+    vec![line("an entry", &entry), line("a sub-batch", sub_batch.bytes())]
 }
 
 /// The frame around each message between nodes.

@@ -8,13 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Codec;
 use crate::checkpoint::Item;
-use crate::part::{EventRef, ExpectRef};
+use crate::part::ExpectRef;
 use crate::results::PartResult;
 use crate::table::RowRef;
 use crate::{
-    Ack, ApplyPosition, Attempt, BatchPart, ChangeRef, CommitTime, Decide, DecideResult, Decision,
-    IdLifetime, KeyRef, PartResults, Participant, Priority, RaftGroupCommand, RequestIdPart,
-    SessionId, SubBatchHeader, Vote,
+    Ack, ApplyPosition, Attempt, CommitTime, Decide, DecideResult, Decision, IdLifetime, KeyRef,
+    PartResults, Participant, Priority, RaftGroupCommand, RequestIdPart, SessionId, Vote,
 };
 
 crate::codec_structs! {
@@ -32,10 +31,10 @@ crate::codec_structs! {
     struct Term { 0 }
     struct Timestamp { 0 }
     struct Version { 0 }
+    struct kore_model::Add { delta, floor, ceiling }
     struct Attempt { home, term, session, sequence }
     struct EventLogId { stream, partition }
     struct EventOffset { partition, offset }
-    struct EventRef<'a> { key, value, headers, created }
     struct kore_time::FollowerTime { elapsed, steady_since, woke, is_apart, disputed, is_in_doubt }
     struct KeyRef<'a> { table, bytes }
     struct Participant { group, position, has_id, has_events }
@@ -43,25 +42,16 @@ crate::codec_structs! {
     struct Receipt { reads, writes, events }
     struct RequestIdPart { digest, fingerprint, lifetime }
     struct RowRef<'a> { key, version, expires, value }
-    struct SubBatchHeader { id, read_limit }
     impl[S: Codec<'a>] struct Decide<S> { attempt, priority, sub_batch, votes, participants }
 }
 
 crate::codec_enums! {
     enum Ack { 1 => Resolved {} }
-    enum BatchPart<'a> {
-        0 => Expect { 0: key, 1: expect },
-        2 => Read { 0: key },
-        3 => Write { 0: key, 1: change },
-        4 => Event { 0: stream, 1: partition, 2: event },
-        8 => EventIn { 0: log, 1: partition, 2: event },
-    }
-    enum ChangeRef<'a> { 0 => Put { value, ttl }, 1 => Delete {} }
     enum DecideResult { 0 => Final { 0: outcome } }
     enum Decision { 0 => Abort {}, 2 => Commit { 0: receipt } }
     enum ExpectRef<'a> { 0 => Absent {}, 1 => Present {}, 2 => Version { 0: version } }
     enum FinalOutcome { 0 => Ok { 0: receipt } }
-    enum IdLifetime { 0 => Generated { created } }
+    enum IdLifetime { 0 => Generated { created }, 1 => Chosen { keep }, 4 => FirstSent { first_sent, keep } }
     enum Item<'a> { 0 => Row { 0: table, 1: row }, 1 => Tombstone { 0: table, 1: key } }
     enum PartResult { 1 => Write { 0: written }, 2 => Event { 0: offset } }
     impl[S: Codec<'a> + Serialize + Deserialize<'a>] enum RaftGroupCommand<S> {

@@ -76,6 +76,18 @@ macro_rules! unsigned {
 
 unsigned!(u32, u64, usize);
 
+impl Codec<'_> for i64 {
+    #[inline(always)]
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.read().map(|zigzag: u64| (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
+    }
+
+    #[inline(always)]
+    fn write(&self, out: &mut Vec<u8>) {
+        (self << 1 ^ self >> 63).cast_unsigned().write(out);
+    }
+}
+
 impl Codec<'_> for bool {
     #[inline(always)]
     fn read(from: &mut Reader) -> Option<Self> {

@@ -8,8 +8,9 @@ use serde::Serialize;
 
 use super::*;
 use crate::checkpoint::Item;
+use crate::part::ExpectRef;
 use crate::table::RowRef;
-use crate::{Ack, BatchPart, RaftGroupCommand, SubBatchHeader, Vote};
+use crate::{Ack, RaftGroupCommand, RequestIdPart, Vote};
 
 fn compare<'a, T: Codec<'a> + Debug + Deserialize<'a> + Serialize>(bytes: &'a [u8]) {
     let (mut ours, mut derived) = (Reader(bytes), Reader(bytes));
@@ -33,14 +34,14 @@ proptest! {
         rest in prop::collection::vec(prop_oneof![12 => 0..2u8, 3 => 0..5u8, 2 => any::<u8>()], 0..48),
     ) {
         let bytes = [&[variant], &rest[..]].concat();
-        compare::<BatchPart>(&bytes);
+        compare::<(ExpectRef, kore_model::Add)>(&rest);
         compare::<RaftGroupCommand<&[u8]>>(&bytes);
         compare::<RaftGroupCommand>(&bytes);
         compare::<(Vote, Ack)>(&rest);
         compare::<(RowRef, Duration)>(&rest);
         compare::<Item>(&rest);
         compare::<FinalOutcome>(&rest);
-        compare::<SubBatchHeader>(&[&[1][..], &[16; 17], &[8; 9], &rest].concat());
+        compare::<RequestIdPart>(&[&[16; 17][..], &[8; 9], &rest].concat());
     }
 
     #[test]
