@@ -34,7 +34,6 @@ mod read_budget;
 mod resends;
 mod resolver;
 mod session;
-mod transaction_plan;
 
 pub use leader::TxnLeader;
 pub use message::{Message, TxnAction, TxnContext};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{
     Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, Request,
-    RequestId, Scan, ScanView,
+    RequestId, Scan, ScanView, Write,
 };
 
 /// The longest name of a table, stream or group. It is Kafka's limit for a topic.
@@ -95,6 +95,7 @@ pub fn check_name(name: &str) -> Result<(), Invalid> {
 }
 
 /// Checks a key, and returns its size.
+#[inline]
 pub fn check_key(key: &Key) -> Result<usize, Invalid> {
     check_name_size(&key.table)?;
     if key.bytes.is_empty() {
@@ -106,6 +107,7 @@ pub fn check_key(key: &Key) -> Result<usize, Invalid> {
 
 /// Checks a routing key, and returns its size. An empty one is invalid, because it is too easily
 /// mistaken for none.
+#[inline]
 fn check_routing_key(routing_key: Option<&[u8]>) -> Result<usize, Invalid> {
     match routing_key {
         Some([]) => malformed("a routing key is empty"),
@@ -137,12 +139,23 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         size += check_offset_commit(commit)?;
     }
     at_most("a batch's number of headers", batch.headers(), BATCH_HEADERS)?;
-    let mut written: Vec<&Key> = batch.writes.iter().map(|write| &write.key).collect();
-    written.sort_unstable();
-    if written.windows(2).any(|pair| pair[0] == pair[1]) {
+    if writes_a_key_twice(&batch.writes) {
         return malformed("the batch writes one key twice");
     }
     at_most("a batch's size in bytes", size, BATCH_BYTES)
+}
+
+fn writes_a_key_twice(writes: &[Write]) -> bool {
+    /// To compare every pair of this many is quicker than to sort them.
+    const FEW: usize = 6;
+    if writes.len() <= FEW {
+        let is_same = |a: &Write, b: &Write| a.key.bytes == b.key.bytes && a.key == b.key;
+        return (1..writes.len())
+            .any(|nth| writes[..nth].iter().any(|it| is_same(it, &writes[nth])));
+    }
+    let mut written = Vec::from_iter(writes.iter().map(|write| &write.key));
+    written.sort_unstable();
+    written.windows(2).any(|pair| pair[0] == pair[1])
 }
 
 /// Checks a request ID under which an outcome is to be stored.
@@ -199,6 +212,7 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
     at_most("a cursor's size in bytes", scan.cursor.len(), 2 * KEY_BYTES).map(drop)
 }
 
+#[inline]
 pub fn check_name_size(name: &str) -> Result<usize, Invalid> {
     at_most("a name's size in bytes", name.len(), NAME_BYTES)
 }
@@ -216,6 +230,7 @@ fn check_parts(batch: &Batch) -> Result<usize, Invalid> {
     at_most("a batch's number of parts", parts, BATCH_PARTS)
 }
 
+#[inline]
 fn check_condition(condition: &Condition) -> Result<usize, Invalid> {
     match condition {
         Condition::Key { key, expect: Expect::Value(value) } => {
@@ -226,6 +241,7 @@ fn check_condition(condition: &Condition) -> Result<usize, Invalid> {
     }
 }
 
+#[inline]
 fn check_mutation(mutation: &Mutation) -> Result<usize, Invalid> {
     match mutation {
         Mutation::Put { value, ttl } => {
@@ -239,11 +255,13 @@ fn check_mutation(mutation: &Mutation) -> Result<usize, Invalid> {
     }
 }
 
+#[inline]
 fn check_value(value: &[u8]) -> Result<usize, Invalid> {
     at_most("a value's size in bytes", value.len(), VALUE_BYTES)
 }
 
 /// Checks an event, and returns its size.
+#[inline]
 pub fn check_event(event: &Event) -> Result<usize, Invalid> {
     let (size, mut headers) = (event.size(), &event.headers[..]);
     let mut counted = size;
@@ -271,6 +289,7 @@ fn check_offset_commit(
     Ok(partitions.len() * (2 * check_name_size(group)? + check_name_size(member)?))
 }
 
+#[inline]
 pub fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {
     if lifetime < Duration::from_millis(1) || lifetime > TTL {
         return malformed("a TTL or a time to keep an ID is between 1 ms and 100 years");
@@ -279,17 +298,16 @@ pub fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {
 }
 
 /// Returns `size` if it is within `limit`. `what` names the quantity in the error.
+#[inline(always)]
 pub fn at_most(what: &str, size: usize, limit: usize) -> Result<usize, Invalid> {
-    if size > limit {
-        return Err(Invalid::TooLarge {
-            what: what.into(),
-            size: size as u64,
-            limit: limit as u64,
-        });
+    #[cold]
+    fn too_large(what: &str, size: usize, limit: usize) -> Invalid {
+        Invalid::TooLarge { what: what.into(), size: size as u64, limit: limit as u64 }
     }
-    Ok(size)
+    if size > limit { Err(too_large(what, size, limit)) } else { Ok(size) }
 }
 
+#[cold]
 fn malformed<T>(why: &str) -> Result<T, Invalid> {
     Err(Invalid::Malformed(why.into()))
 }

@@ -25,11 +25,40 @@ pub(crate) fn hash_to_partition(key: &[u8], partitions: u32) -> u32 {
 /// Two routing keys may hash to the same partition. If only the name were stored, their keys would
 /// be the same row in some clusters and different rows in others.
 pub(crate) fn qualify(routing_key: Option<&[u8]>, name: &[u8]) -> Option<Bytes> {
-    if routing_key.is_none() && name.first() != Some(&ESCAPE) {
-        return None;
+    let mut stored = Vec::new();
+    write_qualified(routing_key, name, &mut stored);
+    (!stored.is_empty()).then(|| stored.into())
+}
+
+/// The size of what [`qualify`] returns.
+#[inline]
+fn qualified_len(routing_key: Option<&[u8]>, name: &[u8]) -> Option<usize> {
+    (routing_key.is_some() || name.first() == Some(&ESCAPE))
+        .then(|| 1 + size_of::<u32>() + routing_key.map_or(0, <[u8]>::len) + name.len())
+}
+
+#[inline]
+fn write_qualified(routing_key: Option<&[u8]>, name: &[u8], out: &mut Vec<u8>) {
+    let Some(len) = qualified_len(routing_key, name) else { return };
+    out.reserve(len);
+    out.push(ESCAPE);
+    out.extend_from_slice(&routing_key.map_or(0, |key| key.len() as u32 + 1).to_be_bytes());
+    out.extend_from_slice(routing_key.unwrap_or_default());
+    out.extend_from_slice(name);
+}
+
+impl Key {
+    /// The size of [`Self::qualified`].
+    #[inline]
+    pub fn qualified_len(&self) -> Option<usize> {
+        qualified_len(self.routing_key.as_deref(), &self.bytes)
     }
-    let length = routing_key.map_or(0, |key| key.len() as u32 + 1).to_be_bytes();
-    Some([&[ESCAPE][..], &length, routing_key.unwrap_or_default(), name].concat().into())
+
+    /// Appends [`Self::qualified`], if the key has that.
+    #[inline]
+    pub fn write_qualified(&self, out: &mut Vec<u8>) {
+        write_qualified(self.routing_key.as_deref(), &self.bytes, out);
+    }
 }
 
 /// Splits a stored key into the key's bytes and its routing key. It is the inverse of

@@ -81,7 +81,7 @@ pub use snapshots::{SnapshotCommand, SnapshotKey, SnapshotMemory};
 pub use staged::{StagedRows, check_staged, encode_staged};
 pub use sub_batch::{
     AddLocking, IdLifetime, Kinds, Op, OpKind, RequestIdPart, SubBatch, SubBatchHeader,
-    SubBatchWriter,
+    SubBatchRef, SubBatchWriter,
 };
 pub use ttl_start::CommitTime;
 pub use txn_record::{Participant, Participants, TxnRecord};

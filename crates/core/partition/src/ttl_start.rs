@@ -18,7 +18,7 @@ use crate::intent::{Intent, IntentState};
 use crate::table::Expiry;
 use crate::time::is_of_producers;
 use crate::{
-    ApplyPosition, Attempt, BatchPart, ChangeRef, Decision, Priority, RaftGroupCommand,
+    ApplyPosition, Attempt, BatchPart, ChangeRef, Decision, Kinds, Priority, RaftGroupCommand,
     RaftGroupState, SubBatch, Vote,
 };
 
@@ -29,15 +29,19 @@ pub struct CommitTime(pub(crate) Timestamp);
 impl RaftGroupCommand {
     /// The command that prepares this sub-batch.
     pub fn prepare(attempt: Attempt, priority: Priority, sub_batch: SubBatch) -> Self {
-        let mut has_ttl = false;
-        sub_batch.open().for_each_part(
-            #[inline(always)]
-            |_, part| has_ttl |= ttl_of(part).is_some(),
-        );
-        match has_ttl {
+        match sub_batch.open().begins_ttl() {
             true => Self::TtlPrepare { attempt, priority, sub_batch, is_checked: true },
             false => Self::Prepare { attempt, priority, sub_batch },
         }
+    }
+}
+
+impl crate::SubBatchRef<'_> {
+    /// Whether it puts a row whose TTL counts from the commit.
+    #[inline]
+    pub fn begins_ttl(&self) -> bool {
+        let begins = |op: crate::Op| op.is(Kinds::TTL_PUT) && !is_of_producers(op.key().table);
+        self.kinds().contains(Kinds::TTL_PUT) && self.ops().any(begins)
     }
 }
 

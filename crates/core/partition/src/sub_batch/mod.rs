@@ -76,15 +76,15 @@ impl Head {
 
 /// A borrowed sub-batch. To open it decodes nothing.
 #[derive(Clone, Copy)]
-pub(crate) struct SubBatchRef<'a> {
+pub struct SubBatchRef<'a> {
     kinds: Kinds,
     read_limit: Option<&'a U32>,
     id: Option<StoredId<'a>>,
     ops: &'a [u8],
     locks: &'a [u8],
-    pub bytes: &'a [u8],
-    /// The buffer that `bytes` is a slice of.
-    pub buffer: &'a Bytes,
+    bytes: &'a [u8],
+    /// The buffer that `bytes` is a slice of, or an empty one if that is not known.
+    pub(crate) buffer: &'a Bytes,
 }
 
 impl SubBatchHeader {
@@ -123,8 +123,7 @@ impl SubBatch {
 
     /// Whether the bytes are a sub-batch of this release, of which every field can be read.
     pub fn is_valid(bytes: &[u8]) -> bool {
-        let buffer = Bytes::new();
-        SubBatchRef::open(bytes, &buffer).and_then(SubBatchRef::check).is_some()
+        SubBatchRef::of(bytes).and_then(SubBatchRef::check).is_some()
     }
 
     /// A sub-batch with only the request ID, which is all that an aborted batch writes.
@@ -164,11 +163,6 @@ impl SubBatch {
         Self(bytes.into())
     }
 
-    /// The streams whose quotas it counts against, with repeats.
-    pub fn grown_streams(&self) -> impl Iterator<Item = kore_model::StreamId> {
-        self.open().parts().filter_map(|(_, part)| part.grown_stream())
-    }
-
     /// The size of its encoding.
     #[expect(clippy::len_without_is_empty, reason = "it always has a head")]
     pub fn len(&self) -> usize {
@@ -184,7 +178,7 @@ impl SubBatch {
     }
 
     #[inline(always)]
-    pub(crate) fn open(&self) -> SubBatchRef<'_> {
+    pub fn open(&self) -> SubBatchRef<'_> {
         SubBatchRef::open(&self.0, &self.0).expect(VALID)
     }
 }
@@ -233,6 +227,23 @@ impl<'a> SubBatchRef<'a> {
         Some(Self { kinds, read_limit, id, ops, locks, bytes, buffer })
     }
 
+    /// Like [`Self::open`], for bytes that nothing will keep a slice of.
+    #[inline(always)]
+    pub fn of(bytes: &'a [u8]) -> Option<Self> {
+        static NO_BUFFER: Bytes = Bytes::new();
+        Self::open(bytes, &NO_BUFFER)
+    }
+
+    #[inline(always)]
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// The streams whose quotas it counts against, with repeats.
+    pub fn grown_streams(&self) -> impl Iterator<Item = kore_model::StreamId> + use<'a> {
+        self.parts().filter_map(|(_, part)| part.grown_stream())
+    }
+
     fn check(self) -> Option<()> {
         let Self { mut ops, mut locks, .. } = self;
         let mut kinds = Kinds::empty();
@@ -277,7 +288,7 @@ impl<'a> SubBatchRef<'a> {
 
     /// All its locks, without duplicates. The request ID's comes first.
     #[inline(always)]
-    pub fn locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
+    pub(crate) fn locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
         let (mut id, mut packed) = (self.id.map(StoredId::digest), self.locks);
         std::iter::from_fn(
             #[inline(always)]
@@ -332,8 +343,11 @@ impl<'a> SubBatchRef<'a> {
         Some(())
     }
 
-    /// An owned sub-batch. This copies nothing, so it keeps the whole buffer alive.
+    /// An owned sub-batch. It keeps the whole buffer alive, or is a copy if there is none.
     pub fn to_shared(self) -> SubBatch {
+        if self.buffer.is_empty() {
+            return SubBatch(Bytes::copy_from_slice(self.bytes));
+        }
         SubBatch(self.buffer.slice_ref(self.bytes))
     }
 }

@@ -11,8 +11,9 @@ use kore_partition::{
     check_staged,
 };
 
-use crate::BatchPlan;
-use crate::plan::{PART_BYTES, Parts, Split, writable_stream};
+use super::locate::writable_stream;
+use super::split::{Parts, Split};
+use super::{BatchPlan, PART_BYTES};
 
 /// The largest batch, which has room for a batch's events and their framing.
 const BYTES_MAX: usize = 2 * limits::BATCH_BYTES;
@@ -27,16 +28,14 @@ impl BatchPlan {
             return Err(Invalid::Malformed("the batch is empty, or has no request ID".into()));
         };
         let keys = Vec::from_iter(batch.parts.iter().map(|(key, _)| key.stored()));
-        let mut parts = Parts::new();
-        for ((number, (key, part)), stored) in (0..).zip(&batch.parts).zip(&keys) {
-            let part = locate(catalog, key, stored, part)?;
-            parts.push((
-                catalog.layout().group_of(catalog.partition_of_key(&key.routing_key)),
-                (number, part),
-            ));
-        }
+        let mut all = Vec::from_iter((0..).zip(&batch.parts).zip(&keys));
         // Publishing may take several commands, and only the last of them may apply the other parts.
-        parts.sort_by_key(|(_, (_, part))| !part.is_event());
+        all.sort_by_key(|((_, (_, part)), _)| !matches!(part, TransactionPart::Publish(_)));
+        let mut parts = Parts::default();
+        for ((number, (key, part)), stored) in all {
+            let group = catalog.layout().group_of(catalog.partition_of_key(&key.routing_key));
+            parts.push(group, number, locate(catalog, key, stored, part)?);
+        }
         // A node generates each ID for one batch, so no fingerprint is needed to notice a reuse.
         let id = Some(RequestIdPart::new(catalog, &RequestId::Generated(id), [0; _]));
         let home_partition = catalog.partition_of_key(&first.routing_key);
@@ -47,9 +46,9 @@ impl BatchPlan {
             id_at: Some(home),
             header: SubBatchHeader { id, read_limit: None },
             adds: AddLocking::Shared,
-            bytes: size + parts.len() * PART_BYTES,
+            bytes: size + batch.parts.len() * PART_BYTES,
         };
-        let mut plan = split.encode(&mut parts, Vec::with_capacity(size));
+        let mut plan = split.write(&mut parts, Vec::with_capacity(size));
         plan.metas_mut().for_each(|meta| meta.adds &= !batch.is_cleanup);
         Ok(plan)
     }
