@@ -101,6 +101,7 @@ Read these five first:
 | [lean-state-machine](lean-state-machine.md) | What does applying a command cost, once groups are large? | Indexes grow a part at a time, rows are prefetched, and common parts are decoded by hand. | Stands. |
 | [leaders-path](leaders-path.md) | What does an update cost its leaders, and what does it wait for? | Small envelopes travel in runs, ReadIndex rounds overlap, and a hot home's time is checked beside the Prepares. | Stands. |
 | [the-meter](the-meter.md) | How is the cost of an update measured on a busy machine? | By counting instructions, stage by stage. | Stands. |
+| [flat-sub-batches](flat-sub-batches.md) | How does a replica read a sub-batch cheaply, with no larger log? | In place, as operations with fixed heads. The fingerprint stays. | Stands. |
 | [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Stands. |
 | [waiting-for-memory](waiting-for-memory.md) | Why does everything cost five times what it should? | TLB misses are much of it, so a busy node uses huge pages, and a background thread takes their page faults. | Stands. It reverses a choice in `rounds`. |
 | [stream-quotas](stream-quotas.md) | How is one stream kept from filling the disks? | Each node enforces its share of a quota, through the pressure reports. A stream with none is stopped at half of a crowded disk. | Stands. |
