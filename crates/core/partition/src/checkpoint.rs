@@ -24,10 +24,11 @@ use crate::codec::Codec;
 use crate::entry::MALFORMED;
 use crate::event_ages::EventAging;
 use crate::first_sends::FirstSends;
-use crate::intent::{Intent, Intents};
-use crate::locks::{Lock, LockMode, LockTarget, Locks};
+use crate::intent::Intent;
+use crate::intent_ring::Intents;
+use crate::locks::{Lock, LockMode, LockTarget};
+use crate::record_ring::Records;
 use crate::request_ids::RequestIdDelta;
-use crate::slab_map::SlabMap;
 use crate::table::{Expiry, RowRef, Table, TableDelta};
 use crate::time::Timeline;
 use crate::{
@@ -123,8 +124,7 @@ pub struct CheckpointLoader {
     /// Each checkpoint has all the intents, locks and records. They replace the Raft group's when
     /// its end is loaded.
     intents: Intents,
-    locks: Locks,
-    records: SlabMap<Attempt, TxnRecord>,
+    records: Records,
     next_offsets: EndOffsets,
     reservations: Reservations,
     fenced_for: Vec<kore_model::PromotionId>,
@@ -216,15 +216,13 @@ impl RaftGroupState {
 
     fn push_end(&self, slice: &mut CheckpointSlice) {
         self.assert_is_loaded();
-        let intents = self.intents.all.sorted().flat_map(|(attempt, it)| {
+        let intents = self.intents.sorted().flat_map(|(attempt, it)| {
             let ttl_start = it.ttl_start.map(|start| Item::TtlStart(attempt, start));
             once(Item::Intent(attempt, it.clone())).chain(ttl_start)
         });
-        let locks = self.locks.entries().map(|(target, attempt, mode)| {
-            assert!(self.has_intent(attempt), "{attempt} has a lock, so it has an intent");
-            Item::Lock(target, attempt, mode)
-        });
-        let records = self.records.sorted().flat_map(|(attempt, it)| {
+        let locks = self.intents.lock_entries();
+        let locks = locks.map(|(target, attempt, mode)| Item::Lock(target, attempt, mode));
+        let records = self.records.iter().flat_map(|(attempt, it)| {
             let committed = it.committed.map(|time| Item::CommitTime(attempt, time));
             once(Item::TxnRecord(attempt, it.clone())).chain(committed)
         });
@@ -292,8 +290,7 @@ impl CheckpointLoader {
             state: RaftGroupState::new(id, layout, id_window),
             next_offsets: EndOffsets::new(),
             intents: Intents::default(),
-            locks: Locks::default(),
-            records: SlabMap::default(),
+            records: Records::default(),
             reservations: Reservations::default(),
             fenced_for: Vec::new(),
             fence_passes_reads: false,
@@ -317,17 +314,18 @@ impl CheckpointLoader {
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
                     return Err(MALFORMED);
                 }
-                Item::Intent(attempt, intent) => self.intents.put(attempt, intent),
+                Item::Intent(attempt, intent) => _ = self.intents.push(attempt, intent),
                 Item::Lock(target, attempt, mode) => {
-                    self.locks.enqueue(attempt, Lock { target, mode })
+                    let id = self.intents.find(attempt).ok_or(MALFORMED)?;
+                    self.intents.lock(id, Lock { target, mode });
                 }
-                Item::TxnRecord(attempt, record) => _ = self.records.insert_new(attempt, || record),
+                Item::TxnRecord(attempt, record) => _ = self.records.insert(attempt, record),
                 Item::TtlStart(attempt, start) => {
-                    let intent = self.intents.take(attempt).ok_or(MALFORMED)?;
-                    self.intents.put(attempt, Intent { ttl_start: Some(start), ..intent });
+                    let id = self.intents.find(attempt).ok_or(MALFORMED)?;
+                    self.intents.get_mut(id).ttl_start = Some(start);
                 }
                 Item::CommitTime(attempt, time) => {
-                    self.records.get_mut(&attempt).ok_or(MALFORMED)?.committed = Some(time)
+                    self.records.get_mut(attempt).ok_or(MALFORMED)?.committed = Some(time)
                 }
                 Item::Membership(entry) => self.state.set_membership(entry),
                 Item::TermHistory(history) => self.state.set_term_history(history.into()),
@@ -385,7 +383,7 @@ impl CheckpointLoader {
         self.next_offsets.extend(of_first_partition(state.id, end.next_offsets));
         (state.next_offsets, state.dropped) = (take(&mut self.next_offsets), end.dropped);
         state.intents = take(&mut self.intents);
-        state.locks = take(&mut self.locks);
+        state.intents.sort();
         state.records = take(&mut self.records);
         state.reservations = take(&mut self.reservations);
         state.delays = take(&mut self.delays);

@@ -100,14 +100,14 @@ pub struct Priority {
 )]
 pub struct ApplyPosition(pub u64);
 
-/// One command in a Raft group's log. `S` is an owned [`SubBatch`] in a proposal, and a slice of
-/// the entry when the command is applied.
+/// One command in a Raft group's log, in its owned form. A Prepare, a Decide, a Resolve or a Forget is
+/// logged as a [`crate::BatchCommand`], and only earlier releases logged it in this layout.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum RaftGroupCommand<S = SubBatch> {
+pub enum RaftGroupCommand {
     /// At a participant: lock the sub-batch, evaluate it and vote.
-    Prepare { attempt: Attempt, priority: Priority, sub_batch: S },
+    Prepare { attempt: Attempt, priority: Priority, sub_batch: SubBatch },
     /// At home: decide the batch. This is its commit point.
-    Decide(Decide<S>),
+    Decide(Decide),
     /// At home: record the offsets of the batch's events on other Raft groups. After this, the
     /// batch's locks may be released.
     Complete { attempt: Attempt, offsets: PartResults },
@@ -135,7 +135,7 @@ pub enum RaftGroupCommand<S = SubBatch> {
     /// A majority of the nodes has agreed with the times at which some lifetimes began.
     Confirm(Confirm),
     /// A Prepare whose entry's time no quorum has checked. It is a conflict if its vote would depend on that time.
-    UncheckedPrepare { attempt: Attempt, priority: Priority, sub_batch: S },
+    UncheckedPrepare { attempt: Attempt, priority: Priority, sub_batch: SubBatch },
     /// List an object of the tier, or unlist those that have expired.
     Tier(Box<TierCommand>),
     /// Mark a cut of a continuous backup, which may fence the group. It has an entry to itself.
@@ -143,7 +143,7 @@ pub enum RaftGroupCommand<S = SubBatch> {
     /// Change the fence of this group alone.
     Fence(kore_model::FenceChange),
     /// Either kind of Prepare, if it puts a row with a TTL. The row's lifetime begins with the vote.
-    TtlPrepare { attempt: Attempt, priority: Priority, sub_batch: S, is_checked: bool },
+    TtlPrepare { attempt: Attempt, priority: Priority, sub_batch: SubBatch, is_checked: bool },
     /// The Resolve of such an intent, with the time from which its TTLs count.
     TtlResolve {
         attempt: Attempt,
@@ -155,10 +155,10 @@ pub enum RaftGroupCommand<S = SubBatch> {
 
 /// The command that decides a batch at its home.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Decide<S = SubBatch> {
+pub struct Decide {
     pub attempt: Attempt,
     pub priority: Priority,
-    pub sub_batch: S,
+    pub sub_batch: SubBatch,
     /// The participants' votes combined: all their results, or the first reason to abort.
     pub votes: Result<PartResults, AbortReason>,
     /// The Raft groups that hold an intent for the attempt.
@@ -180,4 +180,11 @@ pub enum Decision {
     /// The batch's final outcome is an abort: store the reason under the request ID, and drop the
     /// intent. Only the Raft group of the request ID is sent this.
     RecordAbort(AbortReason),
+}
+
+impl Decision {
+    /// Whether the batch has committed.
+    pub fn is_commit(&self) -> bool {
+        matches!(self, Self::Commit(_) | Self::AssignOffsets)
+    }
 }

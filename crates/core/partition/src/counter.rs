@@ -9,7 +9,7 @@ use kore_model::{AbortReason, Add, WriteResult};
 
 use crate::evaluate::EvalError;
 use crate::locks::{LockMode, LockTarget};
-use crate::{Attempt, KeyRef, RaftGroupState, rare};
+use crate::{KeyRef, RaftGroupState, rare};
 
 /// What the adds that have voted on a counter, and are not yet applied, may make of it.
 struct PendingAdds {
@@ -48,13 +48,12 @@ impl RaftGroupState {
     /// other add is undecided.
     pub(crate) fn evaluate_exact_escrow(
         &self,
-        attempt: Attempt,
         write: u32,
         key: KeyRef,
         add: &Add,
     ) -> Result<WriteResult, EvalError> {
-        match self.evaluate_shared_add(attempt, write, key, add) {
-            Err(EvalError::Abort(_)) if !self.pending_adds(attempt, key, 0).is_empty => {
+        match self.evaluate_shared_add(write, key, add) {
+            Err(EvalError::Abort(_)) if !self.pending_adds(key, 0).is_empty => {
                 Err(EvalError::Conflict)
             }
             result => result,
@@ -64,13 +63,12 @@ impl RaftGroupState {
     /// Evaluates an unbounded add or an escrow add.
     pub(crate) fn evaluate_shared_add(
         &self,
-        attempt: Attempt,
         write: u32,
         key: KeyRef,
         add: &Add,
     ) -> Result<WriteResult, EvalError> {
         let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
-        let pending = self.pending_adds(attempt, key, current);
+        let pending = self.pending_adds(key, current);
         if !pending.is_empty && pending.could_overflow(add.delta) {
             rare!("pending adds could overflow");
             return Err(EvalError::Conflict);
@@ -100,14 +98,13 @@ impl RaftGroupState {
         self.row(key).map_or(Some(0), |row| parse(row.value))
     }
 
-    fn pending_adds(&self, attempt: Attempt, key: KeyRef, current: i64) -> PendingAdds {
+    fn pending_adds(&self, key: KeyRef, current: i64) -> PendingAdds {
         let (low, high) = (current.into(), current.into());
         let mut pending =
             PendingAdds { is_empty: true, low, high, floor: i64::MIN, ceiling: i64::MAX };
-        let queue = self.locks.queue(LockTarget::row(key)).iter();
-        for (_, mode) in queue.filter(|(it, _)| *it != attempt && self.pending_vote(*it).is_some())
-        {
-            match *mode {
+        let holders = self.intents.holders(LockTarget::row(key));
+        for (_, mode) in holders.filter(|(intent, _)| intent.pending_vote().is_some()) {
+            match mode {
                 LockMode::Add(delta) | LockMode::HeldAdd(delta) => {
                     pending.is_empty = false;
                     pending.low += i128::from(delta.min(0));

@@ -1,19 +1,15 @@
 //! Encoding and applying a log entry, which is a [`TimeBounds`] followed by commands.
 
-use std::mem::{replace, take};
+use std::mem::take;
 
-use arrayvec::ArrayVec;
 use bytes::Bytes;
 use kore_model::{Term, Timestamp};
 
-use crate::codec::{Codec, Reader};
 use crate::output::Outputs;
-use crate::participant::PrepareKind;
-use crate::prefetch::{PREFETCH_MAX, prefetch_bytes};
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    ApplyOutput, Decide, DecideResult, Decision, RaftGroupCommand, RaftGroupState, TimeBounds,
-    epoch,
+    ApplyOutput, BatchCommand, Decide, DecideCommand, PrepareCommand, RaftGroupCommand,
+    RaftGroupState, ResolveCommand, TimeBounds, epoch,
 };
 
 /// The time bounds have a fixed size, so that they can be filled in last.
@@ -41,16 +37,29 @@ impl EntryBuilder {
 
     /// Like [`Self::new`], for an entry that is expected to reach this size.
     pub fn with_capacity(first: &RaftGroupCommand, bytes: usize) -> Self {
-        let mut builder =
-            Self(Vec::with_capacity(bytes.max(TIME_BOUNDS_BYTES + estimated_bytes(first))));
-        builder.0.extend([0; TIME_BOUNDS_BYTES]);
+        let mut builder = Self::empty(bytes.max(TIME_BOUNDS_BYTES + estimated_bytes(first)));
         builder.push(first);
         builder
     }
 
+    /// An entry that has no command yet, and is expected to reach this size.
+    pub fn empty(bytes: usize) -> Self {
+        let mut entry = Vec::with_capacity(bytes);
+        entry.extend_from_slice(&[0; TIME_BOUNDS_BYTES]);
+        Self(entry)
+    }
+
+    /// The buffer to which a [`crate::BatchCommand`] is appended.
+    #[inline]
+    pub fn commands(&mut self) -> &mut Vec<u8> {
+        &mut self.0
+    }
+
     pub fn push(&mut self, command: &RaftGroupCommand) {
         self.0.reserve(estimated_bytes(command));
-        command.write(&mut self.0);
+        if !command.write_flat(&mut self.0) {
+            crate::encode(command, &mut self.0);
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -68,13 +77,21 @@ impl EntryBuilder {
 /// The restore point that an entry holds. A point has a short entry to itself.
 pub fn restore_point_in(entry: &[u8]) -> Option<kore_model::RestorePoint> {
     let command = entry.get(TIME_BOUNDS_BYTES..).filter(|it| it.len() <= COMMAND_BYTES)?;
-    let mut found = None;
-    RaftGroupCommand::<&[u8]>::read_then(&mut Reader(command), |it| {
-        if let RaftGroupCommand::RestorePoint(point) = it {
-            found = Some(point);
-        }
-    });
-    found
+    if BatchCommand::begins(command) {
+        return None;
+    }
+    match postcard::from_bytes::<RaftGroupCommand>(command) {
+        Ok(RaftGroupCommand::RestorePoint(point)) => Some(point),
+        _ => None,
+    }
+}
+
+/// Takes the outputs of the commands of one entry.
+struct Observer<'a> {
+    role: ApplyRole,
+    observe: &'a mut dyn FnMut(ApplyOutput, &RaftGroupState),
+    /// Those of the current command, which it has yet to be shown.
+    outputs: Outputs,
 }
 
 impl RaftGroupState {
@@ -121,100 +138,150 @@ impl RaftGroupState {
         let earliest = earliest.max(self.time_bounds.earliest);
         self.time_bounds = TimeBounds { earliest, latest: latest.max(earliest) };
         self.apply_empty(term);
-        let (mut commands, mut out) =
-            (ArrayVec::<_, PREFETCH_MAX>::new(), take(&mut self.spares.outputs));
-        let mut rest = Reader(rest);
-        while !rest.0.is_empty() {
-            prefetch_bytes(rest.0.as_ptr(), rest.0.len().min(PREFETCH_MAX * 192));
-            while !rest.0.is_empty() && !commands.is_full() {
-                RaftGroupCommand::read_then(
-                    &mut rest,
-                    #[inline(always)]
-                    |it| commands.push(it),
-                )
-                .ok_or(MALFORMED)?;
-            }
-            self.prefetch_for(&commands, entry);
-            for command in &mut commands {
-                self.apply_command(role, command, entry, &mut out)?;
-                if !self.wake_candidates.is_empty() {
-                    self.wake_queued(&mut out);
-                }
-                if !self.changes.is_empty() {
-                    self.publish_changes(&mut out);
-                }
-                if !out.is_empty() {
-                    out.drain(..).for_each(|output| observe(output, self));
-                }
-            }
-            commands.clear();
-        }
-        self.spares.keep_outputs(out);
+        let observer = &mut Observer { role, observe, outputs: take(&mut self.spares.outputs) };
+        self.apply_commands(rest, entry, observer)?;
+        self.spares.keep_outputs(take(&mut observer.outputs));
+        self.intents.shrink();
         // This is the cheap case of the invariant. A checkpoint checks every lock.
-        assert!(self.locks.is_empty() || !self.intents.all.is_empty(), "every lock has an intent");
+        assert!(!self.intents.has_locks() || self.intents.len() > 0, "every lock has an intent");
         Ok(())
     }
 
-    fn apply_command(
+    /// `commands` is a slice of `buffer`.
+    fn apply_commands(
         &mut self,
-        role: ApplyRole,
-        command: &mut RaftGroupCommand<&[u8]>,
-        entry: &Bytes,
-        out: &mut Outputs,
+        mut commands: &[u8],
+        buffer: &Bytes,
+        observer: &mut Observer,
     ) -> postcard::Result<()> {
-        let is_leader = role == ApplyRole::Leader;
-        if let RaftGroupCommand::TtlResolve { attempt, position, committed, .. } = *command {
-            self.start_ttls_at(committed, attempt, position);
-        }
-        match *command {
-            RaftGroupCommand::Prepare { attempt, priority, sub_batch }
-            | RaftGroupCommand::TtlPrepare { attempt, priority, sub_batch, .. }
-            | RaftGroupCommand::UncheckedPrepare { attempt, priority, sub_batch } => {
-                let converted = &mut None;
-                let sub_batch =
-                    &SubBatchRef::open_any(sub_batch, entry, converted).ok_or(MALFORMED)?;
-                let (is_unchecked, begins_ttl) = match *command {
-                    RaftGroupCommand::TtlPrepare { is_checked, .. } => (!is_checked, true),
-                    RaftGroupCommand::UncheckedPrepare { .. } => (true, false),
-                    _ => (false, false),
-                };
-                let kind = PrepareKind { is_unchecked, begins_ttl };
-                let vote = self.prepare(attempt, priority, sub_batch, kind);
-                if is_leader {
-                    out.push(ApplyOutput::Prepared { attempt, vote });
-                }
+        let mut unfetched = commands.len();
+        while !commands.is_empty() {
+            if !BatchCommand::begins(commands) {
+                commands = self.apply_general(commands, observer)?;
+                continue;
             }
-            RaftGroupCommand::Decide(ref mut decide) => {
-                let converted = &mut None;
-                let sub_batch =
-                    &SubBatchRef::open_any(decide.sub_batch, entry, converted).ok_or(MALFORMED)?;
-                let result = self.decide(decide, sub_batch, out);
-                if is_leader {
-                    out.push(ApplyOutput::Decided { attempt: decide.attempt, result });
-                } else if let DecideResult::Final(Ok(receipt)) = result {
-                    self.spares.keep_receipt(receipt);
-                }
+            if commands.len() <= unfetched {
+                unfetched = self.prefetch_for(commands, buffer);
             }
-            RaftGroupCommand::Resolve { attempt, position, ref mut decision }
-            | RaftGroupCommand::TtlResolve { attempt, position, ref mut decision, .. } => {
-                let ack = self.resolve(attempt, position, replace(decision, Decision::Abort), out);
-                if is_leader && !matches!(out.last(), Some(ApplyOutput::Unfinished(_))) {
-                    out.push(ApplyOutput::Resolved { attempt, ack });
-                }
-            }
-            RaftGroupCommand::Forget(ref attempts) => {
-                for attempt in attempts {
-                    self.records.remove(attempt);
-                }
-            }
-            _ => self.apply_rare_command(replace(command, RaftGroupCommand::Sweep), out),
+            commands = self.apply_flat(commands, buffer, observer).ok_or(MALFORMED)?;
         }
         Ok(())
+    }
+
+    /// Applies the first of the commands, and returns the rest.
+    #[inline(always)]
+    fn apply_flat<'a>(
+        &mut self,
+        commands: &'a [u8],
+        buffer: &Bytes,
+        observer: &mut Observer,
+    ) -> Option<&'a [u8]> {
+        let (command, rest) = BatchCommand::read(commands)?;
+        match &command {
+            BatchCommand::Prepare(prepare) => self.apply_prepare(prepare, buffer, observer)?,
+            BatchCommand::Decide(decide) => self.apply_decide(decide, buffer, observer)?,
+            BatchCommand::Resolve(resolve) => self.apply_resolve(resolve, observer)?,
+            BatchCommand::Forget(forget) => self.records.forget(*forget),
+        }
+        Some(rest)
+    }
+
+    #[inline(never)]
+    fn apply_prepare(
+        &mut self,
+        prepare: &PrepareCommand,
+        buffer: &Bytes,
+        observer: &mut Observer,
+    ) -> Option<()> {
+        let vote = self.prepare(prepare, &SubBatchRef::open(prepare.sub_batch, buffer)?);
+        self.end_command(observer, || {
+            Some(ApplyOutput::Prepared { attempt: prepare.attempt, vote })
+        });
+        Some(())
+    }
+
+    #[inline(never)]
+    fn apply_decide(
+        &mut self,
+        decide: &DecideCommand,
+        buffer: &Bytes,
+        observer: &mut Observer,
+    ) -> Option<()> {
+        let (sub_batch, votes) = (&SubBatchRef::open(decide.sub_batch, buffer)?, &decide.votes()?);
+        let result = self.decide(observer.role, decide, votes, sub_batch, &mut observer.outputs);
+        self.end_command(observer, || {
+            Some(ApplyOutput::Decided { attempt: decide.attempt, result })
+        });
+        Some(())
+    }
+
+    #[inline(never)]
+    fn apply_resolve(&mut self, resolve: &ResolveCommand, observer: &mut Observer) -> Option<()> {
+        let (&ResolveCommand { attempt, position, committed, .. }, out) =
+            (resolve, &mut observer.outputs);
+        let ack = self.resolve(attempt, position, &resolve.decision()?, committed, out);
+        let is_finished = !matches!(out.last(), Some(ApplyOutput::Unfinished(_)));
+        self.end_command(observer, || {
+            is_finished.then_some(ApplyOutput::Resolved { attempt, ack })
+        });
+        Some(())
+    }
+
+    /// Does what follows from a command, and shows its outputs. Only a leader is shown its `result`.
+    #[inline(always)]
+    fn end_command(
+        &mut self,
+        observer: &mut Observer,
+        result: impl FnOnce() -> Option<ApplyOutput>,
+    ) {
+        let has_sequels = !self.wake_candidates.is_empty() || !self.changes.is_empty();
+        let sequels = if has_sequels { self.take_sequels() } else { Outputs::new() };
+        if !observer.outputs.is_empty() {
+            observer.show_outputs(self);
+        }
+        if observer.role == ApplyRole::Leader
+            && let Some(result) = result()
+        {
+            (observer.observe)(result, self);
+        }
+        if has_sequels {
+            observer.outputs.extend(sequels);
+            observer.show_outputs(self);
+        }
+    }
+
+    /// Wakes the intents that the command has unblocked, and publishes the changes that it has made.
+    #[inline(never)]
+    fn take_sequels(&mut self) -> Outputs {
+        let mut outputs = Outputs::new();
+        self.wake_queued(&mut outputs);
+        self.publish_changes(&mut outputs);
+        outputs
+    }
+
+    /// Applies the first of the commands, which is in postcard, and returns the rest.
+    #[inline(never)]
+    fn apply_general<'a>(
+        &mut self,
+        commands: &'a [u8],
+        observer: &mut Observer,
+    ) -> postcard::Result<&'a [u8]> {
+        let (command, rest) = postcard::take_from_bytes::<RaftGroupCommand>(commands)?;
+        let mut flat = Vec::new();
+        if !command.names_real_groups() {
+            return Err(MALFORMED);
+        } else if command.write_flat(&mut flat) {
+            let flat = &Bytes::from(flat);
+            self.apply_commands(flat, flat, observer)?;
+        } else {
+            self.apply_rare_command(command, &mut observer.outputs);
+            self.end_command(observer, || None);
+        }
+        Ok(rest)
     }
 
     /// Applies any command but those that every batch has.
-    #[inline(never)]
-    fn apply_rare_command(&mut self, command: RaftGroupCommand<&[u8]>, out: &mut Outputs) {
+    fn apply_rare_command(&mut self, command: RaftGroupCommand, out: &mut Outputs) {
         match command {
             RaftGroupCommand::Prepare { .. }
             | RaftGroupCommand::UncheckedPrepare { .. }
@@ -222,7 +289,7 @@ impl RaftGroupState {
             | RaftGroupCommand::Resolve { .. }
             | RaftGroupCommand::TtlPrepare { .. }
             | RaftGroupCommand::TtlResolve { .. }
-            | RaftGroupCommand::Forget(_) => unreachable!("it is applied in place"),
+            | RaftGroupCommand::Forget(_) => unreachable!("it is applied in its flat form"),
             RaftGroupCommand::Complete { attempt, offsets } => {
                 let result = self.complete(attempt, offsets, out);
                 out.extend(result.map(|result| ApplyOutput::Decided { attempt, result }));
@@ -249,6 +316,13 @@ impl RaftGroupState {
                 out.push(ApplyOutput::Snapshot(command));
             }
         }
+    }
+}
+
+impl Observer<'_> {
+    #[inline(never)]
+    fn show_outputs(&mut self, state: &RaftGroupState) {
+        self.outputs.drain(..).for_each(|output| (self.observe)(output, state));
     }
 }
 

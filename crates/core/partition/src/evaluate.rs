@@ -3,6 +3,8 @@
 //! [`RaftGroupState::evaluate`] finds everything that could make a sub-batch fail. As long as the locks
 //! are held, [`RaftGroupState::apply_sub_batch`] then cannot fail.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use derive_more::From;
 use kore_model::forgetting::{FORGETTING_ID, ForgetOrder};
@@ -18,12 +20,11 @@ use crate::part::{BundlePart, ChangeRef, ExpectRef};
 use crate::precheck::Precheck;
 use crate::results::PartResult;
 use crate::staged::PublishStep;
-use crate::sub_batch::SubBatchRef;
+use crate::sub_batch::{Kinds, Op, OpKind, SubBatchRef};
 use crate::table::RowRef;
 use crate::time::is_of_producers;
 use crate::{
-    Attempt, BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, RaftGroupState, RequestIdPart,
-    rare,
+    BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, RaftGroupState, RequestIdPart, rare,
 };
 
 /// Why a sub-batch cannot be applied.
@@ -42,34 +43,59 @@ pub(crate) enum EvalError {
 impl RaftGroupState {
     /// Checks the sub-batch's conditions, and returns the results of its reads and writes. The only
     /// rows that it changes are expired ones, which it deletes. Its request ID must have no stored duplicate.
+    #[inline(always)]
     pub(crate) fn evaluate(
         &mut self,
-        attempt: Attempt,
         sub_batch: &SubBatchRef,
-        precheck: &Precheck,
+        precheck: Precheck,
     ) -> Result<PartResults, EvalError> {
         if let Some(id) = sub_batch.id() {
             self.check_id(id)?;
         }
-        if !self.dropped.is_empty()
-            && sub_batch.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
-        {
+        if !self.dropped.is_empty() && self.meets_drop(sub_batch) {
             rare!("a batch met a dropped table or stream");
             return Err(AbortReason::Dropped.into());
         }
         if precheck.meets_ttl {
             self.expire_for(sub_batch)?;
         }
-        if precheck.meets_ttl || precheck.has_more_to_evaluate {
-            return self.evaluate_parts(attempt, sub_batch);
+        let (mut results, mut read_bytes) = (PartResults::default(), 0);
+        if sub_batch.kinds() == Kinds::EVENT {
+            return Ok(results);
         }
-        let mut results = PartResults::default();
-        for &number in &precheck.blind_writes {
-            results.push(number, PartResult::Write(WriteResult::Version(self.next_version())));
+        for op in sub_batch.ops() {
+            if precheck.meets_ttl || precheck.fails {
+                self.check_condition(op)?;
+            }
+            match op.kind() {
+                OpKind::Put | OpKind::TtlPut | OpKind::Delete => {
+                    results.push_write(op.number(), WriteResult::Version(self.next_version()))
+                }
+                OpKind::Add => results.push_write(op.number(), self.evaluate_add(op)?),
+                OpKind::Read => {
+                    let row = self.read(op.key());
+                    read_bytes += row.as_ref().map_or(0, |row| row.value.len());
+                    if read_bytes > sub_batch.read_bytes_max() {
+                        return Err(AbortReason::ReadsTooLarge.into());
+                    }
+                    results.push(op.number(), PartResult::Read(row.map(Box::new)));
+                }
+                OpKind::NextOffset
+                | OpKind::Publish
+                | OpKind::CheckOwner
+                | OpKind::CommitOffset => self.check_part(op)?,
+                OpKind::Expect | OpKind::Event | OpKind::Bundle => {}
+            }
         }
         Ok(results)
     }
 
+    #[inline(never)]
+    fn meets_drop(&self, sub_batch: &SubBatchRef) -> bool {
+        sub_batch.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
+    }
+
+    #[inline(always)]
     fn check_id(&self, id: RequestIdPart) -> Result<(), EvalError> {
         if self.is_misdated(&id) {
             return Err(Duplicate::TooOld.into());
@@ -91,73 +117,50 @@ impl RaftGroupState {
     }
 
     #[inline(never)]
-    fn evaluate_parts(
-        &mut self,
-        attempt: Attempt,
-        sub_batch: &SubBatchRef,
-    ) -> Result<PartResults, EvalError> {
-        let (mut results, mut read_bytes) = (PartResults::default(), 0);
-        for (number, part) in sub_batch.parts() {
-            let failed = |found| AbortReason::ConditionFailed { condition: number, found };
-            match part {
-                BatchPart::Expect(key, expect) => self.check(key, expect).map_err(failed)?,
-                BatchPart::NextOffset(_, expected) | BatchPart::NextOffsetIn(_, expected) => {
-                    let next = self.next_offset(part.event_log(self.id).expect("it names a log"));
-                    if next != expected {
-                        return Err(failed(FoundState::NextOffset(next)).into());
-                    }
-                }
-                BatchPart::Read(key) => {
-                    let row = self.read(key);
-                    read_bytes += row.as_ref().map_or(0, |row| row.value.len());
-                    if read_bytes > sub_batch.read_bytes_max() {
-                        return Err(AbortReason::ReadsTooLarge.into());
-                    }
-                    results.push(number, PartResult::Read(row.map(Box::new)));
-                }
-                BatchPart::Write(key, change) => {
-                    let written = match change {
-                        ChangeRef::Add(add) if add.is_bounded() => {
-                            self.evaluate_exclusive_add(number, key, &add)?
-                        }
-                        ChangeRef::ExactEscrow(add) => {
-                            self.evaluate_exact_escrow(attempt, number, key, &add)?
-                        }
-                        ChangeRef::Add(add) | ChangeRef::Escrow(add) => {
-                            self.evaluate_shared_add(attempt, number, key, &add)?
-                        }
-                        _ => WriteResult::Version(self.next_version()),
-                    };
-                    results.push(number, PartResult::Write(written));
-                }
-                BatchPart::Publish(rows) if !self.has_all_staged(rows) => {
-                    return Err(failed(FoundState::Absent).into());
-                }
-                BatchPart::CheckOwner(key, owner)
-                    if self.check(key, ExpectRef::Value(owner)).is_err() =>
-                {
-                    rare!("a replaced member was fenced");
-                    return Err(AbortReason::Fenced { index: number }.into());
-                }
-                BatchPart::CommitOffset(key, Some(from), _)
-                    if self.committed_offset(key) != from =>
-                {
-                    rare!("a committed offset had moved");
-                    return Err(AbortReason::OffsetMoved {
-                        index: number,
-                        found: self.committed_offset(key),
-                    }
-                    .into());
-                }
-                BatchPart::Event(..)
-                | BatchPart::EventIn(..)
-                | BatchPart::Bundle(_)
-                | BatchPart::Publish(_)
-                | BatchPart::CheckOwner(..)
-                | BatchPart::CommitOffset(..) => {}
+    fn check_condition(&self, op: Op) -> Result<(), AbortReason> {
+        let Some((condition, expect)) = op.condition() else { return Ok(()) };
+        self.check(op.key(), expect)
+            .map_err(|found| AbortReason::ConditionFailed { condition, found })
+    }
+
+    /// Checks an operation that can fail, and has no result.
+    #[inline(never)]
+    fn check_part(&self, op: Op) -> Result<(), AbortReason> {
+        let (number, part) = (op.number(), op.part().expect("it is no condition on a row"));
+        let failed = |found| Err(AbortReason::ConditionFailed { condition: number, found });
+        match part {
+            BatchPart::NextOffset(_, expected) | BatchPart::NextOffsetIn(_, expected) => {
+                let next = self.next_offset(part.event_log(self.id).expect("it names a log"));
+                if next == expected { Ok(()) } else { failed(FoundState::NextOffset(next)) }
             }
+            BatchPart::Publish(rows) if !self.has_all_staged(rows) => failed(FoundState::Absent),
+            BatchPart::CheckOwner(key, owner)
+                if self.check(key, ExpectRef::Value(owner)).is_err() =>
+            {
+                rare!("a replaced member was fenced");
+                Err(AbortReason::Fenced { index: number })
+            }
+            BatchPart::CommitOffset(key, Some(from), _) if self.committed_offset(key) != from => {
+                rare!("a committed offset had moved");
+                Err(AbortReason::OffsetMoved { index: number, found: self.committed_offset(key) })
+            }
+            _ => Ok(()),
         }
-        Ok(results)
+    }
+
+    #[inline(never)]
+    fn evaluate_add(&mut self, op: Op) -> Result<WriteResult, EvalError> {
+        let (number, key) = (op.number(), op.key());
+        match op.change() {
+            Some(ChangeRef::Add(add)) if add.is_bounded() => {
+                self.evaluate_exclusive_add(number, key, &add)
+            }
+            Some(ChangeRef::ExactEscrow(add)) => self.evaluate_exact_escrow(number, key, &add),
+            Some(ChangeRef::Add(add) | ChangeRef::Escrow(add)) => {
+                self.evaluate_shared_add(number, key, &add)
+            }
+            _ => unreachable!("it is an add"),
+        }
     }
 
     fn check(&self, key: KeyRef, expect: ExpectRef) -> Result<(), FoundState> {
@@ -181,7 +184,7 @@ impl RaftGroupState {
     }
 
     /// Applies the sub-batch's writes with the versions in `evaluated`, publishes its events, and
-    /// returns their offsets. Returns `None` if it has only published a step of staged rows.
+    /// gathers their offsets. Returns false if it has only published a step of staged rows.
     /// With no `ttl_start`, its TTLs begin now.
     pub(crate) fn apply_sub_batch(
         &mut self,
@@ -189,71 +192,91 @@ impl RaftGroupState {
         evaluated: &PartResults,
         ttl_start: Option<Timestamp>,
         out: &mut Outputs,
-    ) -> Option<PartResults> {
-        let mut step = PublishStep::default();
-        let (mut writes, mut offsets) = (evaluated.writes(), PartResults::default());
+    ) -> bool {
+        let (mut step, mut writes) = (PublishStep::default(), evaluated.writes());
         let (mut producer, mut first_offset) = (None, None);
-        sub_batch.try_for_each_part(
-            #[inline(always)]
-            |number, part| {
-                match *part {
-                    BatchPart::Write(key, change) => {
-                        let version = match writes.next().expect("each write was evaluated") {
-                            WriteResult::Version(version)
-                            | WriteResult::Counter { version, .. } => version,
-                            WriteResult::Added => self.next_version_of_add(key),
-                        };
-                        if key.table == kore_model::PRODUCERS_ID {
-                            producer = Some((key, change));
+        for op in sub_batch.ops() {
+            let placed = match op.kind() {
+                OpKind::Put | OpKind::TtlPut | OpKind::Delete | OpKind::Add => {
+                    let (key, change) = (op.key(), op.change().expect("it is a write"));
+                    let version = match writes.next().expect("each write was evaluated") {
+                        WriteResult::Version(version) | WriteResult::Counter { version, .. } => {
+                            version
                         }
-                        if key.table == START_OFFSETS_ID {
-                            self.apply_history_order(key, change, version, out);
-                        } else if key.table == FORGETTING_ID {
-                            if let ChangeRef::Put { value, .. } = change
-                                && let Some(order) = ForgetOrder::decode(value)
-                            {
-                                self.request_ids.forget(order, self.time_bounds.latest);
-                            }
-                        } else {
-                            self.write(key, change, version, ttl_start);
-                        }
+                        WriteResult::Added => self.next_version_of_add(key),
+                    };
+                    match key.table {
+                        START_OFFSETS_ID => self.apply_history_order(key, change, version, out),
+                        FORGETTING_ID => self.apply_forget_order(change),
+                        _ => self.write(key, change, version, ttl_start),
                     }
-                    BatchPart::Event(_, partition, ref event)
-                    | BatchPart::EventIn(_, partition, ref event) => {
-                        let log = part.event_log(self.id).expect("it names a log");
-                        let offset = self.publish(log, event.to_shared(sub_batch.buffer), out);
-                        first_offset.get_or_insert(offset);
-                        offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
+                    if key.table == kore_model::PRODUCERS_ID {
+                        producer = Some(op);
                     }
-                    BatchPart::Bundle(BundlePart { log, partition, bundle, .. }) => {
-                        let bundle =
-                            bundle.with_records(sub_batch.buffer.slice_ref(bundle.records));
-                        let offset = self.publish_bundle(log, bundle, out);
-                        first_offset.get_or_insert(offset);
-                        offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
-                    }
-                    BatchPart::Publish(rows) => {
-                        self.publish_staged(rows, &mut step, out).then_some(())?
-                    }
-                    BatchPart::CommitOffset(key, _, to) => {
-                        let value =
-                            &CommittedOffset::at(self.committed_offset(key).max(to)).encode();
-                        let version = self.next_version();
-                        self.write(key, ChangeRef::Put { value, ttl: None }, version, None);
-                    }
-                    BatchPart::Expect(..)
-                    | BatchPart::NextOffset(..)
-                    | BatchPart::NextOffsetIn(..)
-                    | BatchPart::Read(_)
-                    | BatchPart::CheckOwner(..) => {}
+                    None
                 }
-                Some(())
-            },
-        )?;
-        if let Some(((key, change), first)) = producer.zip(first_offset) {
-            self.keep_producer_offset(key, change, first);
+                OpKind::Event => {
+                    let (log, partition, event) = op.event(self.id);
+                    let offset = self.publish(log, event.to_shared(sub_batch.buffer), out);
+                    Some(EventOffset { partition, offset })
+                }
+                OpKind::Bundle | OpKind::Publish | OpKind::CommitOffset => {
+                    match self.apply_part(op, sub_batch.buffer, &mut step, out) {
+                        ControlFlow::Continue(placed) => placed,
+                        ControlFlow::Break(()) => return false,
+                    }
+                }
+                OpKind::Expect | OpKind::NextOffset | OpKind::Read | OpKind::CheckOwner => None,
+            };
+            if let Some(placed) = placed {
+                first_offset.get_or_insert(placed.offset);
+                self.spares.results.add_event(op.number(), placed);
+            }
         }
-        Some(offsets)
+        if let Some((op, first)) = producer.zip(first_offset) {
+            self.keep_producer_offset(op.key(), op.change().expect("it is a write"), first);
+        }
+        true
+    }
+
+    /// Applies a bundle, an offset commit or a step of staged rows. It breaks if more of those are left.
+    #[inline(never)]
+    fn apply_part(
+        &mut self,
+        op: Op,
+        buffer: &Bytes,
+        step: &mut PublishStep,
+        out: &mut Outputs,
+    ) -> ControlFlow<(), Option<EventOffset>> {
+        match op.part() {
+            Some(BatchPart::Bundle(BundlePart { log, partition, bundle, .. })) => {
+                let bundle = bundle.with_records(buffer.slice_ref(bundle.records));
+                let offset = self.publish_bundle(log, bundle, out);
+                return ControlFlow::Continue(Some(EventOffset { partition, offset }));
+            }
+            Some(BatchPart::Publish(rows)) => {
+                if !self.publish_staged(rows, step, out) {
+                    self.spares.results.clear();
+                    return ControlFlow::Break(());
+                }
+            }
+            Some(BatchPart::CommitOffset(key, _, to)) => {
+                let value = &CommittedOffset::at(self.committed_offset(key).max(to)).encode();
+                let version = self.next_version();
+                self.write(key, ChangeRef::Put { value, ttl: None }, version, None);
+            }
+            _ => unreachable!("it is one of those"),
+        }
+        ControlFlow::Continue(None)
+    }
+
+    #[cold]
+    fn apply_forget_order(&mut self, change: ChangeRef) {
+        if let ChangeRef::Put { value, .. } = change
+            && let Some(order) = ForgetOrder::decode(value)
+        {
+            self.request_ids.forget(order, self.time_bounds.latest);
+        }
     }
 
     /// Records where a Kafka producer's record batch went. Nothing else writes that row, and the lock

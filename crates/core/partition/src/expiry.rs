@@ -13,8 +13,8 @@
 use kore_model::{TableId, Timestamp};
 
 use crate::evaluate::EvalError;
-use crate::intent::Intents;
-use crate::locks::{LockTarget, Locks};
+use crate::intent_ring::Intents;
+use crate::locks::LockTarget;
 use crate::output::Outputs;
 use crate::part::ChangeRef;
 use crate::staged::is_being_published;
@@ -41,7 +41,7 @@ impl RaftGroupState {
     /// The tables with rows that a sweep would delete.
     fn tables_due(&self, now: Timestamp) -> impl Iterator<Item = TableId> {
         self.tables.iter().filter(|_| !self.is_fenced()).filter_map(move |(&table, rows)| {
-            let may_go = |row: RowRef| !is_held(table, row, &self.locks, &self.intents);
+            let may_go = |row: RowRef| !is_held(table, row, &self.intents);
             rows.can_expire(now, delays_of(table, &self.delays), may_go).then_some(table)
         })
     }
@@ -55,7 +55,7 @@ impl RaftGroupState {
         let share = EXPIRED_MAX.div_ceil(due.len().max(1));
         for table in due {
             let rows = self.tables.get_mut(&table).expect("it has rows that are due");
-            let may_go = |row: RowRef| !is_held(table, row, &self.locks, &self.intents);
+            let may_go = |row: RowRef| !is_held(table, row, &self.intents);
             rows.expire(now, delays_of(table, &self.delays), share, may_go, |row| {
                 self.changes.expired(table, row)
             });
@@ -68,7 +68,7 @@ impl RaftGroupState {
         let (now, mut limit) = (self.time_bounds.earliest, EXPIRED_MAX);
         self.request_ids.expire(now, limit);
         for (&table, rows) in &mut self.tables {
-            let is_free = |row: RowRef| self.locks.is_free(KeyRef { table, bytes: row.key });
+            let is_free = |row: RowRef| self.intents.is_free(KeyRef { table, bytes: row.key });
             limit -= rows
                 .expire(now, &self.delays, limit, is_free, |row| self.changes.expired(table, row));
         }
@@ -92,11 +92,12 @@ impl RaftGroupState {
             if !self.row(key).is_some_and(|row| has_ended(key.table, row, &self.delays, now)) {
                 return Err(EvalError::InDoubt);
             }
-            let mut holders = self.locks.queue(LockTarget::row(key)).iter();
-            if self.is_fenced() || holders.any(|(holder, _)| self.pending_vote(*holder).is_some()) {
+            let mut holders = self.intents.holders(LockTarget::row(key));
+            if self.is_fenced() || holders.any(|(holder, _)| holder.pending_vote().is_some()) {
                 rare!("a batch conflicted with an expiry");
                 return Err(EvalError::Conflict);
             }
+            drop(holders);
             let rows = self.tables.get_mut(&key.table).expect("it has the row");
             self.changes.expired(key.table, rows.get(key.bytes).expect("it has the row"));
             rows.delete(key.bytes);
@@ -106,14 +107,13 @@ impl RaftGroupState {
 }
 
 /// Whether a batch keeps this expired row: one that came in time, or one that depends on the row.
-fn is_held(table: TableId, row: RowRef, locks: &Locks, intents: &Intents) -> bool {
+fn is_held(table: TableId, row: RowRef, intents: &Intents) -> bool {
     let key = KeyRef { table, bytes: row.key };
-    if is_being_published(key, locks) {
+    if is_being_published(key, intents) {
         return true;
     }
-    !locks.is_free(key)
-        && locks.queue(LockTarget::row(key)).iter().any(|(holder, _)| {
-            let intent = &intents.all[holder];
+    !intents.is_free(key)
+        && intents.holders(LockTarget::row(key)).any(|(intent, _)| {
             Some(intent.since) < row.expires
                 || intent.sub_batch.open().parts().any(|(_, it)| row_observed(&it) == Some(key))
         })
@@ -175,12 +175,7 @@ mod tests {
             let put = SubBatch::new(SubBatchHeader { id: None, read_limit: None }, &[(0, put)]);
             let (home, session) = (RaftGroupId(0), SessionId::HOME);
             let first = Attempt { home, term: Term(1), session, sequence: 1 };
-            let vote = state.prepare(
-                first,
-                Priority { arrived: voted, first },
-                &put.open(),
-                Default::default(),
-            );
+            let vote = state.prepare_checked(first, Priority { arrived: voted, first }, &put);
             assert!(matches!(vote, Some(Vote::Yes { .. })));
 
             state.time_bounds.earliest = EXPIRES;

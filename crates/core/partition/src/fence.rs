@@ -7,7 +7,7 @@
 use kore_model::{FenceChange, RestorePoint};
 
 use crate::sub_batch::SubBatchRef;
-use crate::{BatchPart, Participants, RaftGroupState, SubBatch};
+use crate::{BatchPart, RaftGroupState, SubBatch, Voter};
 
 impl RaftGroupState {
     pub fn is_fenced(&self) -> bool {
@@ -23,15 +23,16 @@ impl RaftGroupState {
     /// the events and changes of an unfinished batch other offsets than they get here.
     pub fn delays_point(&self, point: RestorePoint) -> bool {
         matches!(point.fence, Some(FenceChange::Raise(id)) if self.fenced_for.contains(&id))
-            && (self.records.sorted().any(|(_, record)| record.is_awaiting_offsets())
-                || self.intents.all.sorted().any(|(_, it)| it.sub_batch.open().writes()))
+            && (self.records.iter().any(|(_, record)| record.is_awaiting_offsets())
+                || self.intents.values().any(|it| it.sub_batch.open().writes()))
     }
 
     /// Whether the fence stops a batch of which this is home's part. One that writes on another group
     /// has a request ID.
-    pub(crate) fn fence_stops(&self, own: &SubBatchRef, participants: &Participants) -> bool {
+    #[inline]
+    pub(crate) fn fence_stops(&self, own: &SubBatchRef, voters: &[Voter]) -> bool {
         let only_reads =
-            || !own.has_id() && !own.writes() && !participants.iter().any(|it| it.has_id);
+            || !own.has_id() && !own.writes() && !voters.iter().any(|it| it.participant().has_id);
         self.is_fenced() && !(self.fence_passes_reads && only_reads())
     }
 

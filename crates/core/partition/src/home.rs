@@ -7,16 +7,17 @@
 
 use std::mem::take;
 
-use kore_model::{AbortReason, FinalOutcome};
+use kore_model::{AbortReason, FinalOutcome, Receipt};
 
 use crate::evaluate::EvalError;
-use crate::intent::{Intent, IntentState, WaitDie};
+use crate::intent::{IntentState, WaitDie};
+use crate::intent_ring::IntentId;
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::txn_record::Phase;
 use crate::{
-    Attempt, CommitTime, Decide, DecideResult, Duplicate, PartResults, Participants,
-    RaftGroupCommand, RaftGroupState, TxnRecord, Vote,
+    ApplyOutput, ApplyRole, Attempt, DecideCommand, DecideResult, Duplicate, PartResults,
+    Participants, RaftGroupCommand, RaftGroupState, TxnRecord, Vote, Voter,
 };
 
 impl RaftGroupState {
@@ -40,25 +41,29 @@ impl RaftGroupState {
             .unwrap_or(self.id.first_partition())
     }
 
+    /// `votes` is the command's tail. A follower's result may lack the receipt.
+    #[inline(always)]
     pub(crate) fn decide(
         &mut self,
-        decide: &mut Decide<&[u8]>,
+        role: ApplyRole,
+        decide: &DecideCommand,
+        votes: &Result<PartResults, AbortReason>,
         sub_batch: &SubBatchRef,
         out: &mut Outputs,
     ) -> DecideResult {
-        let Decide { attempt, priority, ref votes, ref mut participants, .. } = *decide;
-        let participants = take(participants);
+        let attempt = decide.attempt;
         // Rule 1: once a later term has begun, home may already have reported this attempt as
         // aborted.
         if attempt.term != self.term {
             return DecideResult::Conflict;
         }
+        let reserved = self.intents.find(attempt);
         // Rule 4: check the request ID before the votes, because a retry of a committed batch fails
         // its own conditions.
         if let Some(id) = &sub_batch.id()
             && let Some(duplicate) = self.judge_id(id)
         {
-            self.release(attempt);
+            self.release_any(reserved);
             // If it is not, the ID is too old, and an earlier copy of the batch may still commit.
             let is_settled = self.is_settled(id, &duplicate);
             return if is_settled {
@@ -67,86 +72,144 @@ impl RaftGroupState {
                 DecideResult::Conflict
             };
         }
-        if self.fence_stops(sub_batch, &participants) {
-            self.release(attempt);
+        if self.fence_stops(sub_batch, decide.voters) {
+            self.release_any(reserved);
             return DecideResult::Conflict;
         }
-        match self.wait_die(attempt, priority, sub_batch) {
+        match self.wait_die(reserved, &decide.priority, sub_batch) {
             WaitDie::Proceed => {}
             WaitDie::Die => return DecideResult::Conflict,
             // Queueing takes a second Decide, and a remote coordinator sends only one.
             WaitDie::Wait if attempt.is_remote() => return DecideResult::Conflict,
-            WaitDie::Wait => {
-                let intent = self.enqueue(attempt, priority, sub_batch);
-                self.intents.put(attempt, intent);
-                return DecideResult::Queued;
-            }
+            WaitDie::Wait => return self.queue_decide(decide, reserved, sub_batch),
         }
-        // Another copy of a late one may have committed, so a vote against it is no outcome.
-        let on_abort = |reason: &AbortReason| match sub_batch.id() {
+        let evaluated = match votes {
+            Ok(away) => self.evaluate(sub_batch, self.precheck(sub_batch)).and_then(|own| {
+                let fits = own.read_bytes() + away.read_bytes() <= sub_batch.read_bytes_max();
+                if fits { Ok((own, away)) } else { Err(AbortReason::ReadsTooLarge.into()) }
+            }),
+            Err(reason) => Err(self.weigh_vote_against(reason, sub_batch)),
+        };
+        let (own, away) = match evaluated {
+            Ok(results) => results,
+            Err(error) => return self.decide_against(decide, reserved, sub_batch, error),
+        };
+
+        let is_applied = self.apply_sub_batch(sub_batch, &own, None, out);
+        let (results, mut participants) = (&mut self.spares.results, Participants::new());
+        results.add(&own);
+        results.add(away);
+        let (mut has_events, mut has_id) = (false, false);
+        for voter in decide.voters {
+            let (participant, writes) = (voter.participant(), voter.writes());
+            writes
+                .iter(participant.position)
+                .for_each(|(number, it)| results.add_write(number, it));
+            has_events |= participant.has_events;
+            has_id |= participant.has_id;
+            participants.push(participant);
+        }
+        if !is_applied || has_events {
+            let unapplied = (!is_applied).then_some(own);
+            return self.await_offsets(decide, reserved, sub_batch, unapplied, participants);
+        }
+        results.sort();
+        let is_read = has_id || role == ApplyRole::Leader;
+        let outcome = Ok(if is_read { results.receipt() } else { Receipt::default() });
+        self.release_any(reserved);
+        if let Some(id) = &sub_batch.id() {
+            self.note_start();
+            self.request_ids.remember(id, self.spares.results.pack(), self.time_bounds);
+        }
+        self.spares.results.clear();
+        self.record_outcome(attempt, participants, outcome)
+    }
+
+    #[inline(always)]
+    fn release_any(&mut self, intent: Option<IntentId>) {
+        if let Some(id) = intent {
+            self.release(id);
+        }
+    }
+
+    #[cold]
+    fn queue_decide(
+        &mut self,
+        decide: &DecideCommand,
+        reserved: Option<IntentId>,
+        sub_batch: &SubBatchRef,
+    ) -> DecideResult {
+        assert!(reserved.is_none(), "{} has one intent here at a time", decide.attempt);
+        self.enqueue(decide.attempt, decide.priority, sub_batch);
+        DecideResult::Queued
+    }
+
+    /// Another copy of a late batch may have committed, so a vote against it is no outcome.
+    #[cold]
+    fn weigh_vote_against(&self, reason: &AbortReason, sub_batch: &SubBatchRef) -> EvalError {
+        match sub_batch.id() {
             Some(id) if self.is_misdated(&id) => EvalError::Duplicate(Duplicate::TooOld),
             Some(id) if id.lifetime.is_from_future(self.time()) => Duplicate::FromFuture.into(),
             Some(id) if self.may_be_too_old(&id) => EvalError::InDoubt,
             _ => EvalError::Abort(reason.clone()),
+        }
+    }
+
+    #[cold]
+    fn decide_against(
+        &mut self,
+        decide: &DecideCommand,
+        reserved: Option<IntentId>,
+        sub_batch: &SubBatchRef,
+        error: EvalError,
+    ) -> DecideResult {
+        self.release_any(reserved);
+        let outcome = match error {
+            EvalError::Abort(reason) => Err(reason),
+            EvalError::Duplicate(duplicate) => return DecideResult::Duplicate(duplicate),
+            EvalError::Conflict => return DecideResult::Conflict,
+            EvalError::InDoubt => return DecideResult::InDoubt,
         };
-        let evaluated = votes.as_ref().map_err(on_abort).and_then(|away| {
-            let own = self.evaluate(attempt, sub_batch, &self.precheck(sub_batch))?;
-            if own.read_bytes() + away.read_bytes() > sub_batch.read_bytes_max() {
-                return Err(AbortReason::ReadsTooLarge.into());
-            }
-            Ok((own, away))
-        });
-        let outcome = match evaluated {
-            Ok((mut own, away)) => {
-                let offsets = self.apply_sub_batch(sub_batch, &own, None, out);
-                let (is_unfinished, offsets) = (offsets.is_none(), offsets.unwrap_or_default());
-                if is_unfinished || participants.iter().any(|participant| participant.has_events) {
-                    let intent = match self.intents.take(attempt) {
-                        // Take a new position, because a late abort could still name the
-                        // reservation's.
-                        Some(reserved) => Intent { position: self.next_position(), ..reserved },
-                        None => self.enqueue(attempt, priority, sub_batch),
-                    };
-                    if is_unfinished {
-                        // Completes publish the rest. Reads wait for this as for a participant's vote.
-                        let vote = Vote::Yes { position: intent.position, results: own.clone() };
-                        self.intents
-                            .put(attempt, Intent { state: IntentState::Voted(vote), ..intent });
-                    } else {
-                        self.hold_write_locks(attempt, intent, PartResults::default());
-                    }
-                    own.merge(&offsets);
-                    own.merge(away);
-                    let phase = Phase::AwaitingOffsets(own.into());
-                    let record =
-                        TxnRecord { participants, phase, committed: Some(self.commit_time()) };
-                    self.insert_record(attempt, record);
-                    return DecideResult::AwaitingOffsets;
-                }
-                Ok(PartResults::receipt(&[&own, &offsets, away], take(&mut self.spares.receipt)))
-            }
-            Err(EvalError::Abort(reason)) => Err(reason),
-            Err(EvalError::Duplicate(duplicate)) => {
-                self.release(attempt);
-                return DecideResult::Duplicate(duplicate);
-            }
-            Err(EvalError::Conflict) => {
-                self.release(attempt);
-                return DecideResult::Conflict;
-            }
-            Err(EvalError::InDoubt) => {
-                self.release(attempt);
-                return DecideResult::InDoubt;
-            }
-        };
-        self.release(attempt);
         // Rule 5: store an abort too. Otherwise a delayed copy of the batch could commit after the
         // caller had been told that it aborted.
         if let Some(id) = &sub_batch.id() {
             self.remember(id, &outcome);
         }
-        let committed = (!participants.is_empty()).then(|| self.commit_time());
-        self.record_outcome(attempt, participants, outcome, committed)
+        let participants = decide.voters.iter().map(Voter::participant).collect();
+        self.record_outcome(decide.attempt, participants, outcome)
+    }
+
+    /// Keeps the gathered results and home's locks until a Complete. `unapplied` has home's own results
+    /// if it has staged rows left to publish.
+    #[inline(never)]
+    fn await_offsets(
+        &mut self,
+        decide: &DecideCommand,
+        reserved: Option<IntentId>,
+        sub_batch: &SubBatchRef,
+        unapplied: Option<PartResults>,
+        participants: Participants,
+    ) -> DecideResult {
+        let id = match reserved {
+            // Take a new position, because a late abort could still name the reservation's.
+            Some(id) => {
+                let position = self.next_position();
+                self.intents.renew(id, position);
+                id
+            }
+            None => self.enqueue(decide.attempt, decide.priority, sub_batch),
+        };
+        if let Some(results) = unapplied {
+            // Completes publish the rest. Reads wait for this as for a participant's vote.
+            let vote = Vote::Yes { position: self.intents[id].position, results };
+            self.intents.set_state(id, IntentState::Voted(vote));
+        } else {
+            self.hold_write_locks(id, sub_batch, PartResults::default());
+        }
+        let phase = Phase::AwaitingOffsets(self.spares.results.take().into());
+        let record = TxnRecord { participants, phase, committed: Some(self.commit_time()) };
+        self.insert_record(decide.attempt, record);
+        DecideResult::AwaitingOffsets
     }
 
     /// Records the offsets of the batch's events on other Raft groups, and releases home's locks. A
@@ -157,43 +220,52 @@ impl RaftGroupState {
         offsets: PartResults,
         out: &mut Outputs,
     ) -> Option<DecideResult> {
-        self.records.get(&attempt).filter(|record| record.is_awaiting_offsets())?;
-        let intent = self.intents.take(attempt).expect("home's intent still holds its write locks");
-        if self.apply_intent(&intent, &intent.sub_batch.open(), out).is_none() {
+        self.records.get(attempt).filter(|record| record.is_awaiting_offsets())?;
+        let id = self.intents.find(attempt).expect("home's intent still holds its write locks");
+        let intent = &self.intents[id].clone();
+        if !self.apply_intent(intent, &intent.sub_batch.open(), out) {
             let again = RaftGroupCommand::Complete { attempt, offsets };
-            return self.leave_unfinished(attempt, &intent, again, out);
+            out.push(ApplyOutput::Unfinished(again.into()));
+            return None;
         }
-        let record = self.records.get_mut(&attempt)?;
-        let Phase::AwaitingOffsets(results) = &mut record.phase else { return None };
-        let outcome = Ok(PartResults::receipt(&[results, &offsets], Default::default()));
-        let (participants, committed) = (take(&mut record.participants), record.committed);
-        self.records.remove(&attempt);
-        self.finish_intent(attempt, &intent.sub_batch.open(), Some(&outcome));
-        Some(self.record_outcome(attempt, participants, outcome, committed))
+        let (record, results) = (self.records.get_mut(attempt)?, &mut self.spares.results);
+        let Phase::AwaitingOffsets(earlier) = &record.phase else { return None };
+        // The record already has home's own offsets.
+        results.clear();
+        results.add(earlier);
+        results.add(&offsets);
+        results.sort();
+        let outcome = Ok(results.receipt());
+        results.clear();
+        *record = TxnRecord::resolving(take(&mut record.participants), &outcome, record.committed);
+        if record.participants.is_empty() {
+            self.records.forget(crate::ForgetCommand::only(attempt));
+        }
+        self.release(id);
+        self.finish_intent(intent, &outcome);
+        Some(DecideResult::Final(outcome))
     }
 
     /// Creates a transaction record if any participant must be told the outcome.
+    #[inline(always)]
     fn record_outcome(
         &mut self,
         attempt: Attempt,
         participants: Participants,
         outcome: FinalOutcome,
-        committed: Option<CommitTime>,
     ) -> DecideResult {
-        let record = TxnRecord::resolving(participants, &outcome, committed);
+        let record = TxnRecord::resolving(participants, &outcome, Some(self.commit_time()));
         if !record.participants.is_empty() {
             self.insert_record(attempt, record);
         }
         DecideResult::Final(outcome)
     }
 
+    #[inline(always)]
     fn insert_record(&mut self, attempt: Attempt, record: TxnRecord) {
-        let mut record = Some(record);
-        let mut new = || record.take().expect("it goes to one place");
-        let Some(old) = self.records.insert_new(attempt, &mut new) else { return };
         // A remote coordinator's Decide is another node's input, so it must not be able to stop us.
         // The gate at home's leader admits only one for each attempt (rule 13).
-        assert!(attempt.is_remote(), "{attempt} is decided once");
-        *old = new();
+        let is_new = self.records.insert(attempt, record);
+        assert!(is_new || attempt.is_remote(), "{attempt} is decided once");
     }
 }

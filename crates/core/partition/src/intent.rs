@@ -8,33 +8,18 @@
 //!   oldest batch always makes progress.
 //! - Every lock belongs to an intent.
 
-use std::collections::BTreeSet;
-
+use itertools::Itertools;
 use kore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::intent_ring::IntentId;
 use crate::locks::Lock;
 use crate::output::Outputs;
-use crate::slab_map::SlabMap;
-use crate::sub_batch::SubBatchRef;
+use crate::sub_batch::{Kinds, SubBatchRef};
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, DecideResult, PartResults, Priority, RaftGroupState,
     SubBatch, Vote, rare,
 };
-
-/// A Raft group's intents. A command takes out the one that it works on, and puts it back if it is
-/// to remain.
-#[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Intents {
-    pub all: SlabMap<Attempt, Intent>,
-    /// The intents that are [`IntentState::Queued`]. There are nearly always none, and then
-    /// releasing a lock has nobody to wake.
-    queued: BTreeSet<Attempt>,
-    /// The size of the values that they have read.
-    read_bytes: usize,
-    /// How many have a [`Intent::ttl_start`]. While none has, a Resolve needs no look-up to learn that.
-    with_ttl: usize,
-}
 
 /// One attempt's sub-batch on this Raft group, from its Prepare until its Resolve.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -77,77 +62,58 @@ pub(crate) enum WaitDie {
 }
 
 impl Intent {
-    fn read_bytes(&self) -> usize {
-        match &self.state {
-            IntentState::Voted(Vote::Yes { results, .. }) => results.read_bytes(),
-            _ => 0,
-        }
-    }
-}
-
-impl Intents {
-    pub fn get(&self, attempt: Attempt) -> Option<&Intent> {
-        self.all.get(&attempt)
-    }
-
-    pub fn has_ttl(&self, attempt: Attempt) -> bool {
-        self.with_ttl > 0 && self.get(attempt).is_some_and(|intent| intent.ttl_start.is_some())
-    }
-
-    #[inline]
-    pub fn put(&mut self, attempt: Attempt, intent: Intent) {
-        if matches!(intent.state, IntentState::Queued) {
-            self.queued.insert(attempt);
-        }
-        self.read_bytes += intent.read_bytes();
-        self.with_ttl += usize::from(intent.ttl_start.is_some());
-        let old = self.all.insert_new(attempt, || intent);
-        assert!(old.is_none(), "{attempt} has one intent here at a time");
-    }
-
-    pub fn take(&mut self, attempt: Attempt) -> Option<Intent> {
-        self.take_if(attempt, |_| true)
-    }
-
-    #[inline]
-    pub fn take_if(
-        &mut self,
-        attempt: Attempt,
-        is_wanted: impl FnOnce(&Intent) -> bool,
-    ) -> Option<Intent> {
-        self.all.remove_if(&attempt, |intent| {
-            let is_wanted = is_wanted(intent);
-            if is_wanted {
-                if matches!(intent.state, IntentState::Queued) {
-                    self.queued.remove(&attempt);
-                }
-                self.read_bytes -= intent.read_bytes();
-                self.with_ttl -= usize::from(intent.ttl_start.is_some());
-            }
-            is_wanted
-        })
+    /// Its vote, if it has cast one and is not yet applied.
+    #[inline(always)]
+    pub fn pending_vote(&self) -> Option<&Vote> {
+        if let IntentState::Voted(vote) = &self.state { Some(vote) } else { None }
     }
 }
 
 impl RaftGroupState {
+    /// `own` is the attempt's intent, if it has one.
+    #[inline(always)]
     pub(crate) fn wait_die(
         &self,
-        attempt: Attempt,
-        priority: Priority,
+        own: Option<IntentId>,
+        priority: &Priority,
+        sub_batch: &SubBatchRef,
+    ) -> WaitDie {
+        if self.intents.has_locks() && sub_batch.locks().any(|it| self.intents.is_locked(it.target))
+        {
+            return self.settle_conflicts(own, priority, sub_batch);
+        }
+        WaitDie::Proceed
+    }
+
+    #[inline(never)]
+    fn settle_conflicts(
+        &self,
+        own: Option<IntentId>,
+        priority: &Priority,
         sub_batch: &SubBatchRef,
     ) -> WaitDie {
         let mut action = WaitDie::Proceed;
-        for lock in sub_batch.locks() {
-            for blocker in self.locks.blockers(attempt, lock) {
-                // An equal priority is an earlier attempt of the same batch, which is being
-                // aborted.
-                if self.intents.all[&blocker].priority < priority {
-                    return WaitDie::Die;
-                }
-                action = WaitDie::Wait;
+        for blocker in self.blockers(own, sub_batch) {
+            // An equal priority is an earlier attempt of the same batch, which is being aborted.
+            if self.intents[blocker].priority < *priority {
+                return WaitDie::Die;
             }
+            action = WaitDie::Wait;
         }
         action
+    }
+
+    /// The intents ahead of `own` in the sub-batch's queues whose locks conflict with its own. If it
+    /// is not in a queue, all are ahead of it.
+    fn blockers(
+        &self,
+        own: Option<IntentId>,
+        sub_batch: &SubBatchRef,
+    ) -> impl Iterator<Item = IntentId> {
+        sub_batch.locks().flat_map(move |lock| {
+            let ahead = self.intents.queue(lock.target).take_while(move |(id, _)| Some(*id) != own);
+            ahead.filter(move |(_, mode)| mode.conflicts_with(lock.mode)).map(|(id, _)| id)
+        })
     }
 
     /// Whether the sub-batch would lose a lock conflict now, to a batch for which `stays` holds. A
@@ -159,37 +125,32 @@ impl RaftGroupState {
         sub_batch: &SubBatch,
         stays: impl Fn(Attempt) -> bool,
     ) -> bool {
-        if self.locks.is_empty() {
-            return false;
-        }
-        let sub_batch = sub_batch.open();
-        let mut blockers = sub_batch.locks().flat_map(|it| self.locks.blockers(attempt, it));
-        blockers.any(|blocker| self.intents.all[&blocker].priority < priority && stays(blocker))
+        let sub_batch = &sub_batch.open();
+        let is_older = |id| self.intents[id].priority < priority && stays(self.intents.attempt(id));
+        self.blockers(self.intents.find(attempt), sub_batch).any(is_older)
             // Rule 4: a retry is told its outcome, whatever is locked.
             && sub_batch.id().is_none_or(|id| self.duplicate(&id).is_none())
     }
 
     /// The size of the values that the intents have read, and keep.
     pub fn intents_read_bytes(&self) -> usize {
-        self.intents.read_bytes
+        self.intents.read_bytes()
     }
 
     /// The size of the values that the sub-batch would read now, and that its intent would keep. It
     /// is `None` if the sub-batch would read nothing whatever the rows were.
     pub fn bytes_to_read(&self, sub_batch: &SubBatch) -> Option<usize> {
-        let (sub_batch, mut bytes) = (sub_batch.open(), None);
-        sub_batch.for_each_part(
-            #[inline(always)]
-            |_, part| {
-                if let crate::BatchPart::Read(key) = *part
-                    && bytes <= Some(sub_batch.read_bytes_max())
-                {
-                    *bytes.get_or_insert(0) += self.row(key).map_or(0, |row| row.value.len());
-                }
-            },
-        );
+        let (sub_batch, mut bytes) = (sub_batch.open(), 0);
+        if !sub_batch.kinds().contains(Kinds::READ) {
+            return None;
+        }
+        for op in sub_batch.ops().filter(|op| op.is(Kinds::READ)) {
+            if bytes <= sub_batch.read_bytes_max() {
+                bytes += self.row(op.key()).map_or(0, |row| row.value.len());
+            }
+        }
         // Rule 4: a retry reads nothing, and is told its outcome.
-        bytes.filter(|_| sub_batch.id().is_none_or(|id| self.duplicate(&id).is_none()))
+        sub_batch.id().is_none_or(|id| self.duplicate(&id).is_none()).then_some(bytes)
     }
 
     /// Creates an intent, and adds it to the back of the queue of each lock that it needs.
@@ -199,80 +160,87 @@ impl RaftGroupState {
         attempt: Attempt,
         priority: Priority,
         sub_batch: &SubBatchRef,
-    ) -> Intent {
-        sub_batch.locks().for_each(|lock| self.locks.enqueue(attempt, lock));
+    ) -> IntentId {
         let (position, since) = (self.next_position(), self.time_bounds.earliest);
         self.tears.on_intent(attempt, position);
-        Intent {
-            position,
-            since,
-            priority,
-            sub_batch: sub_batch.to_shared(),
-            state: IntentState::Queued,
-            ttl_start: None,
-        }
+        let (shared, state) = (sub_batch.to_shared(), IntentState::Queued);
+        let intent =
+            Intent { position, since, priority, sub_batch: shared, state, ttl_start: None };
+        let id = self.intents.push(attempt, intent);
+        sub_batch.locks().for_each(|lock| self.intents.lock(id, lock));
+        id
     }
 
     /// Rule 6: after the sub-batch is applied, releases all its locks but those on the request ID
     /// and on what it wrote, read or checked.
     pub(crate) fn hold_write_locks(
         &mut self,
-        attempt: Attempt,
-        intent: Intent,
+        id: IntentId,
+        sub_batch: &SubBatchRef,
         offsets: PartResults,
     ) {
-        let locks = intent.sub_batch.open().locks();
-        self.unlock(attempt, locks.filter(|lock| !lock.mode.is_held()));
-        self.intents.put(attempt, Intent { state: IntentState::Applied(offsets), ..intent });
+        self.unlock(id, sub_batch.locks().filter(|lock| !lock.mode.is_held()));
+        self.intents.set_state(id, IntentState::Applied(offsets));
     }
 
-    /// Drops the attempt's intent, if it has one, and releases its locks.
-    pub(crate) fn release(&mut self, attempt: Attempt) {
-        if let Some(intent) = self.intents.take(attempt) {
-            self.unlock(attempt, intent.sub_batch.open().locks());
-        }
+    /// Drops the intent, and releases its locks.
+    #[inline(never)]
+    pub(crate) fn release(&mut self, id: IntentId) -> Intent {
+        let intent = self.intents.remove(id);
+        self.unlock(id, intent.sub_batch.open().locks());
+        intent
     }
 
     /// Releases the locks, and notes the queued intents that may now be able to proceed.
-    pub(crate) fn unlock(&mut self, attempt: Attempt, locks: impl IntoIterator<Item = Lock>) {
+    #[inline(always)]
+    pub(crate) fn unlock(&mut self, id: IntentId, locks: impl IntoIterator<Item = Lock>) {
         for lock in locks {
-            self.locks.release(attempt, lock);
-            if self.has_queue() {
-                let left = self.locks.queue(lock.target).iter().map(|(other, _)| *other);
-                self.wake_candidates
-                    .extend(left.filter(|other| self.intents.queued.contains(other)));
+            if self.intents.unlock(id, lock) && self.has_queue() {
+                self.note_waiters(id, lock);
             }
         }
+    }
+
+    #[cold]
+    fn note_waiters(&mut self, unlocked: IntentId, lock: Lock) {
+        let others = self.intents.queue(lock.target).map(|(id, _)| id).filter(|&id| id != unlocked);
+        let queued = others.filter(|&id| self.intents[id].state == IntentState::Queued);
+        self.wake_candidates.extend(queued.map(|id| self.intents.attempt(id)));
     }
 
     /// Lets queued intents proceed if the last command released the locks that they waited for.
     #[cold]
     pub(crate) fn wake_queued(&mut self, out: &mut Outputs) {
         while let Some(attempt) = self.wake_candidates.pop_first() {
-            let is_clear = |intent: &&Intent| {
-                intent.state == IntentState::Queued
-                    && self.wait_die(attempt, intent.priority, &intent.sub_batch.open())
-                        == WaitDie::Proceed
-            };
-            if self.intents.get(attempt).filter(is_clear).is_none() {
+            let is_queued = |&id: &IntentId| self.intents[id].state == IntentState::Queued;
+            let Some(id) = self.intents.find(attempt).filter(is_queued) else { continue };
+            let Intent { priority, sub_batch, .. } = self.intents[id].clone();
+            let sub_batch = &sub_batch.open();
+            if self.wait_die(Some(id), &priority, sub_batch) != WaitDie::Proceed {
                 continue;
             }
-            let intent = self.intents.take(attempt).expect("it is there");
             if attempt.home == self.id {
                 rare!("a queued Decide got its locks");
-                self.intents.put(attempt, Intent { state: IntentState::Reserved, ..intent });
+                self.intents.set_state(id, IntentState::Reserved);
                 out.push(ApplyOutput::Decided { attempt, result: DecideResult::Reserved });
             } else {
                 rare!("a queued prepare got its locks");
-                let sub_batch = &intent.sub_batch.open();
                 let evaluated = match sub_batch.id().and_then(|id| self.judge_id(&id)) {
                     Some(duplicate) => Err(duplicate.into()),
-                    None => self.evaluate(attempt, sub_batch, &self.precheck(sub_batch)),
+                    None => self.evaluate(sub_batch, self.precheck(sub_batch)),
                 };
-                let vote = self.vote(attempt, intent.clone(), sub_batch, evaluated);
+                let vote = self.vote(id, sub_batch, evaluated);
                 out.push(ApplyOutput::Prepared { attempt, vote: Some(vote) });
             }
         }
+    }
+
+    /// No intent below this position is left, and none will be made. So every Resolve that commits
+    /// one of those has been applied.
+    #[inline]
+    pub fn lowest_open_position(&self) -> ApplyPosition {
+        let oldest = self.intents.values().next();
+        oldest.map_or(ApplyPosition(self.position.0 + 1), |intent| intent.position)
     }
 
     /// The intents made at or before `up_to` that wait for a Resolve from their home.
@@ -285,25 +253,21 @@ impl RaftGroupState {
             attempt.home == self.id
                 && matches!(intent.state, IntentState::Voted(_) | IntentState::Applied(_))
         };
-        self.intents
-            .all
-            .sorted()
-            .filter(move |(attempt, intent)| {
-                intent.position <= up_to && !is_completed_by_record(attempt, intent)
-            })
-            .map(|(attempt, intent)| (attempt, intent.position))
+        let old = self.intents.iter().take_while(|(_, intent)| intent.position <= up_to);
+        let unresolved = old.filter(|(attempt, intent)| !is_completed_by_record(attempt, intent));
+        unresolved.map(|(attempt, intent)| (attempt, intent.position)).sorted_unstable()
     }
 
     /// Whether any intent waits for another's locks.
     pub fn has_queue(&self) -> bool {
-        !self.intents.queued.is_empty()
+        self.intents.has_queue()
     }
 
     pub fn has_intent(&self, attempt: Attempt) -> bool {
-        self.intents.get(attempt).is_some()
+        self.intents.find(attempt).is_some()
     }
 
     pub fn intent_count(&self) -> usize {
-        self.intents.all.len()
+        self.intents.len()
     }
 }

@@ -24,11 +24,14 @@ mod event_sizes;
 mod expiry;
 mod fence;
 mod first_sends;
+mod flat;
 mod hash_index;
 mod home;
 mod intent;
+mod intent_ring;
 #[cfg(test)]
 mod intent_tests;
+mod legacy_command;
 mod local_read;
 mod locks;
 mod output;
@@ -37,6 +40,8 @@ mod participant;
 mod partition;
 mod precheck;
 mod prefetch;
+mod receipt_parts;
+mod record_ring;
 mod regroup;
 mod request_ids;
 mod reservations;
@@ -44,7 +49,6 @@ mod restore;
 mod results;
 mod scan;
 mod slab;
-mod slab_map;
 mod snapshots;
 mod staged;
 mod start_offsets;
@@ -66,6 +70,10 @@ pub use command::{
 pub use defragment::{DefragmentCursor, DefragmentStep, Occupancy};
 pub use entry::{ApplyRole, EntryBuilder, restore_point_in};
 pub use epoch::{EpochStart, epoch, first_term};
+pub use flat::{
+    BatchCommand, DecideCommand, ForgetCommand, PackedAttempt, PrepareCommand, ResolveCommand,
+    Voter,
+};
 pub use kore_model::Collection;
 pub use kore_time::{TimeBasis, TimeBounds};
 pub use local_read::{LocalRead, ReadTime};
@@ -75,7 +83,7 @@ pub use partition::{RaftGroupState, RaftGroupStats};
 pub use regroup::{InFlight, RegroupError, Regrouped, regrouping_entries, settling_entries};
 pub use request_ids::Duplicate;
 pub use restore::{CutSummary, RESTORED_INDEX, TornBatch};
-pub use results::PartResults;
+pub use results::{PartResults, PlainWrites};
 pub use scan::PageRead;
 pub use snapshots::{SnapshotCommand, SnapshotKey, SnapshotMemory};
 pub use staged::{StagedRows, check_staged, encode_staged};

@@ -89,7 +89,7 @@ impl RaftGroupState {
         };
         if has_expired || expires.is_some() && is_in_doubt() {
             let may_go = time.is_settled()
-                && self.locks.is_free(key)
+                && self.intents.is_free(key)
                 && self.row(key).is_some_and(|it| has_ended(key.table, it, &self.delays, time.now));
             return if may_go { LocalRead::Lock } else { LocalRead::Wait };
         }
@@ -140,8 +140,8 @@ impl RaftGroupState {
         let began = if stored == Some(Duplicate::TooOld) { self.position } else { began };
         // A batch holds its ID's lock from its vote until its outcome is stored here, and may have
         // committed in between.
-        let mut holders = self.locks.queue(Lock::of_id(id).target).iter();
-        let is_locked = holders.any(|(attempt, _)| self.intents.all[attempt].position <= began);
+        let mut holders = self.intents.holders(Lock::of_id(id).target);
+        let is_locked = holders.any(|(intent, _)| intent.position <= began);
         if is_locked && !matches!(stored, Some(Duplicate::Final(_))) {
             return LocalRead::Wait;
         }
@@ -164,10 +164,9 @@ impl RaftGroupState {
         &self,
         target: LockTarget,
     ) -> impl Iterator<Item = (ApplyPosition, LockMode)> {
-        let queue = self.locks.queue(target).iter();
-        queue
-            .filter(|(attempt, mode)| !mode.is_read() && self.pending_vote(*attempt).is_some())
-            .map(|(attempt, mode)| (self.intents.all[attempt].position, *mode))
+        (self.intents.holders(target))
+            .filter(|(intent, mode)| !mode.is_read() && intent.pending_vote().is_some())
+            .map(|(intent, mode)| (intent.position, mode))
     }
 }
 

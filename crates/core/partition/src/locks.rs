@@ -3,14 +3,17 @@
 //! Holders and waiters share one queue, in order of arrival. A lock is granted when nothing ahead
 //! of it conflicts. A new request therefore treats waiters as holders, and cannot starve them.
 
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use itertools::Itertools;
 use kore_model::{EventLogId, Layout, StreamId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::hash_index::KeyHash;
-use crate::slab_map::SlabMap;
-use crate::{Attempt, KeyRef, RequestIdPart};
+use crate::intent_ring::IntentId;
+use crate::slab::Slab;
+use crate::{KeyRef, RequestIdPart};
 
 /// The hash of the key, stream or request ID that is locked. A collision only causes a needless
 /// conflict.
@@ -48,13 +51,23 @@ pub(crate) struct Lock {
     pub mode: LockMode,
 }
 
-/// The queue of holders and waiters for each target that is locked.
-#[derive(Clone, Debug, Default, Hash)]
+/// Who holds or waits for each target that is locked.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Locks {
-    queues: SlabMap<LockTarget, Queue>,
+    /// Its hasher is seeded at random, because a client can choose its keys' targets.
+    targets: HashMap<LockTarget, Holders>,
+    queues: Slab<Queue>,
 }
 
-type Queue = SmallVec<[(Attempt, LockMode); 1]>;
+#[derive(Clone, Copy, Debug)]
+enum Holders {
+    /// The usual case: one intent has a [`LockMode::Replace`] lock, and nobody waits.
+    Sole(IntentId),
+    /// The number of the target's queue.
+    Queued(u32),
+}
+
+type Queue = SmallVec<[(IntentId, LockMode); 2]>;
 
 impl LockTarget {
     pub fn row(key: KeyRef) -> Self {
@@ -105,7 +118,7 @@ impl LockMode {
         matches!(self, Self::Replace | Self::HeldAdd(_) | Self::HeldRead)
     }
 
-    fn conflicts_with(self, other: Self) -> bool {
+    pub fn conflicts_with(self, other: Self) -> bool {
         if let (Self::HeldAdd(_), Self::Floor(_) | Self::Ceiling(_))
         | (Self::Floor(_) | Self::Ceiling(_), Self::HeldAdd(_)) = (self, other)
         {
@@ -117,61 +130,85 @@ impl LockMode {
 }
 
 impl Locks {
+    #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+        self.targets.is_empty()
     }
 
-    pub fn is_free(&self, key: KeyRef) -> bool {
-        self.is_empty() || self.queue(LockTarget::row(key)).is_empty()
-    }
-
-    #[inline]
-    pub fn queue(&self, target: LockTarget) -> &[(Attempt, LockMode)] {
-        self.queues.get(&target).map_or(&[], |queue| queue)
-    }
-
-    /// The attempts ahead of `attempt` in the queue whose locks conflict with `lock`. If `attempt`
-    /// is not in the queue, all are ahead of it.
-    pub fn blockers(&self, attempt: Attempt, lock: Lock) -> impl Iterator<Item = Attempt> {
-        let ahead = self.queue(lock.target).iter().take_while(move |(other, _)| *other != attempt);
-        ahead.filter(move |(_, mode)| mode.conflicts_with(lock.mode)).map(|(other, _)| *other)
+    #[inline(always)]
+    pub fn has(&self, target: LockTarget) -> bool {
+        self.targets.contains_key(&target)
     }
 
     #[inline]
-    pub fn enqueue(&mut self, attempt: Attempt, lock: Lock) {
-        let entry = (attempt, lock.mode);
-        if let Some(queue) = self.queues.insert_new(lock.target, || Queue::from_buf([entry])) {
-            queue.push(entry);
+    pub fn queue(&self, target: LockTarget) -> impl Iterator<Item = (IntentId, LockMode)> {
+        let (sole, queue) = match self.targets.get(&target) {
+            None => (None, &[][..]),
+            Some(&Holders::Sole(id)) => (Some((id, LockMode::Replace)), &[][..]),
+            Some(&Holders::Queued(number)) => (None, &self.queues[number as usize][..]),
+        };
+        sole.into_iter().chain(queue.iter().copied())
+    }
+
+    pub fn sorted_targets(&self) -> impl Iterator<Item = LockTarget> {
+        self.targets.keys().copied().sorted_unstable()
+    }
+
+    #[inline(always)]
+    pub fn enqueue(&mut self, id: IntentId, lock: Lock) {
+        match self.targets.entry(lock.target) {
+            Entry::Vacant(free) if matches!(lock.mode, LockMode::Replace) => {
+                free.insert(Holders::Sole(id));
+            }
+            _ => self.join_queue(id, lock),
         }
     }
 
-    /// The first step of prefetching a queue, and all that a new lock needs.
-    #[inline]
-    pub fn prefetch_index(&self, lock: Lock) -> KeyHash {
-        self.queues.prefetch_index(&lock.target)
+    /// Returns whether other locks are left on the target.
+    #[inline(always)]
+    pub fn release(&mut self, id: IntentId, lock: Lock) -> bool {
+        let Entry::Occupied(entry) = self.targets.entry(lock.target) else { return false };
+        let is_last = match *entry.get() {
+            Holders::Sole(holder) => holder == id && matches!(lock.mode, LockMode::Replace),
+            Holders::Queued(number) => leave_queue(&mut self.queues, number, (id, lock.mode)),
+        };
+        if is_last {
+            entry.remove();
+        }
+        !is_last
     }
 
-    #[inline]
-    pub fn prefetch_queue(&self, hash: KeyHash) {
-        self.queues.prefetch_value(hash);
-    }
-
-    /// The entries of all queues, each queue in its order.
-    pub fn entries(&self) -> impl Iterator<Item = (LockTarget, Attempt, LockMode)> {
-        let queues = self.queues.sorted();
-        queues.flat_map(|(target, queue)| {
-            queue.iter().map(move |&(attempt, mode)| (target, attempt, mode))
-        })
-    }
-
-    #[inline]
-    pub fn release(&mut self, attempt: Attempt, lock: Lock) {
-        self.queues.remove_if(&lock.target, |queue| {
-            let is_last = queue.iter().all(|entry| *entry == (attempt, lock.mode));
-            if !is_last {
-                queue.retain(|entry| *entry != (attempt, lock.mode));
+    #[inline(never)]
+    fn join_queue(&mut self, id: IntentId, lock: Lock) {
+        let mut new_queue = |first| {
+            let mut queue = Queue::new();
+            queue.push(first);
+            self.queues.insert(queue) as u32
+        };
+        let holders = match self.targets.entry(lock.target) {
+            Entry::Vacant(free) => {
+                free.insert(Holders::Queued(new_queue((id, lock.mode))));
+                return;
             }
-            is_last
-        });
+            Entry::Occupied(held) => held.into_mut(),
+        };
+        let number = match *holders {
+            Holders::Sole(holder) => new_queue((holder, LockMode::Replace)),
+            Holders::Queued(number) => number,
+        };
+        *holders = Holders::Queued(number);
+        self.queues[number as usize].push((id, lock.mode));
     }
+}
+
+/// Returns whether that left the queue empty, and so freed it.
+#[inline(never)]
+fn leave_queue(queues: &mut Slab<Queue>, number: u32, entry: (IntentId, LockMode)) -> bool {
+    let queue = &mut queues[number as usize];
+    queue.retain(|it| *it != entry);
+    let is_empty = queue.is_empty();
+    if is_empty {
+        queues.remove(number as usize);
+    }
+    is_empty
 }

@@ -4,11 +4,11 @@
 use std::hash::{Hash, Hasher};
 
 use kore_model::{
-    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, Receipt, TierUpdate,
-    Timestamp,
+    AbortReason, CutId, Event, EventAges, EventLogId, FinalOutcome, Offset, TierUpdate, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::receipt_parts::ReceiptParts;
 use crate::{ApplyPosition, Attempt, Duplicate, PartResults, RaftGroupCommand, SnapshotCommand};
 
 /// The outputs of one command.
@@ -18,7 +18,7 @@ pub(crate) type Outputs = Vec<ApplyOutput>;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Spares {
     pub outputs: Outputs,
-    pub receipt: Receipt,
+    pub results: ReceiptParts,
 }
 
 impl Spares {
@@ -28,15 +28,6 @@ impl Spares {
     pub fn keep_outputs(&mut self, outputs: Outputs) {
         if outputs.capacity() <= Self::ITEMS_MAX {
             self.outputs = outputs;
-        }
-    }
-
-    #[inline]
-    pub fn keep_receipt(&mut self, Receipt { mut writes, mut events, .. }: Receipt) {
-        if writes.capacity().max(events.capacity()) <= Self::ITEMS_MAX {
-            writes.clear();
-            events.clear();
-            (self.receipt.writes, self.receipt.events) = (writes, events);
         }
     }
 }

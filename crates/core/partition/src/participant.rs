@@ -5,30 +5,19 @@ use kore_model::FinalOutcome;
 
 use crate::evaluate::EvalError;
 use crate::intent::{Intent, IntentState, WaitDie};
+use crate::intent_ring::IntentId;
 use crate::locks::Lock;
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    Ack, ApplyPosition, Attempt, Decision, PartResults, Priority, RaftGroupCommand, RaftGroupState,
-    SubBatch, Vote, rare,
+    Ack, ApplyOutput, ApplyPosition, Attempt, CommitTime, Decision, PartResults, PrepareCommand,
+    RaftGroupCommand, RaftGroupState, SubBatch, Vote, rare,
 };
-
-/// How a Prepare uses its entry's time.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct PrepareKind {
-    /// No quorum had checked that time when the entry was made.
-    pub is_unchecked: bool,
-    /// The sub-batch's TTLs [begin](crate::ttl_start) with its vote.
-    pub begins_ttl: bool,
-}
 
 impl RaftGroupState {
     /// The vote of the attempt's intent, if it has voted and is not yet applied.
     pub fn pending_vote(&self, attempt: Attempt) -> Option<&Vote> {
-        match &self.intents.get(attempt)?.state {
-            IntentState::Voted(vote) => Some(vote),
-            _ => None,
-        }
+        self.intents.get(attempt)?.pending_vote()
     }
 
     /// The position of the attempt's intent, if its sub-batch is applied and it still holds locks.
@@ -38,18 +27,17 @@ impl RaftGroupState {
     }
 
     /// Locks and evaluates the sub-batch. Returns `None` if it has to wait for a lock.
+    #[inline(always)]
     pub(crate) fn prepare(
         &mut self,
-        attempt: Attempt,
-        priority: Priority,
+        prepare: &PrepareCommand,
         sub_batch: &SubBatchRef,
-        kind: PrepareKind,
     ) -> Option<Vote> {
-        if self.has_intent(attempt) {
-            return self.pending_vote(attempt).cloned();
+        if let Some(intent) = self.intents.get(prepare.attempt) {
+            return intent.pending_vote().cloned();
         }
-        let precheck = &self.precheck(sub_batch);
-        if precheck.depends_on_time && kind.is_unchecked {
+        let precheck = self.precheck(sub_batch);
+        if precheck.depends_on_time(sub_batch) && !prepare.is_checked {
             return Vote::Conflict.into();
         }
         if let Some(id) = &sub_batch.id()
@@ -58,102 +46,112 @@ impl RaftGroupState {
             let is_settled = self.is_settled(id, &duplicate);
             return Some(if is_settled { Vote::Duplicate(duplicate) } else { Vote::Conflict });
         }
-        let action = self.wait_die(attempt, priority, sub_batch);
+        let action = self.wait_die(None, &prepare.priority, sub_batch);
         if action == WaitDie::Die {
             return Some(Vote::Conflict);
         }
-        let ttl_start = kind.begins_ttl.then_some(self.time_bounds.latest);
-        let intent = Intent { ttl_start, ..self.enqueue(attempt, priority, sub_batch) };
+        let intent = self.enqueue(prepare.attempt, prepare.priority, sub_batch);
+        if prepare.begins_ttl {
+            self.intents.get_mut(intent).ttl_start = Some(self.time_bounds.latest);
+        }
         if action == WaitDie::Wait {
-            self.intents.put(attempt, intent);
             return None;
         }
-        let evaluated = self.evaluate(attempt, sub_batch, precheck);
-        Some(self.vote(attempt, intent, sub_batch, evaluated))
+        let evaluated = self.evaluate(sub_batch, precheck);
+        Some(self.vote(intent, sub_batch, evaluated))
     }
 
     /// Casts the vote of an intent that holds its locks, and keeps only the locks that the vote needs.
     #[inline(always)]
     pub(crate) fn vote(
         &mut self,
-        attempt: Attempt,
-        mut intent: Intent,
+        id: IntentId,
         sub_batch: &SubBatchRef,
         evaluated: Result<PartResults, EvalError>,
     ) -> Vote {
-        let position = intent.position;
-        let vote = match evaluated {
-            Ok(results) => Vote::Yes { position, results },
-            Err(EvalError::Abort(reason)) => {
-                Vote::No { position: sub_batch.id().map(|_| position), reason }
-            }
-            Err(EvalError::Duplicate(duplicate)) => Vote::Duplicate(duplicate),
-            Err(EvalError::Conflict) => Vote::Conflict,
-            Err(EvalError::InDoubt) => Vote::InDoubt,
+        let results = match evaluated {
+            Ok(results) => results,
+            Err(error) => return self.vote_against(id, sub_batch, error),
         };
-        match vote {
-            Vote::Yes { .. } => {
-                if let Some(start) = &mut intent.ttl_start {
-                    // The intent may have waited for its locks.
-                    *start = self.time_bounds.latest;
-                    self.note_start();
-                }
-            }
-            Vote::No { position: Some(_), .. } => {
-                let id = sub_batch.id().map(Lock::of_id);
-                self.unlock(attempt, sub_batch.locks().filter(|&lock| Some(lock) != id));
-                intent.sub_batch = SubBatch::id_only(sub_batch.id());
-            }
-            _ => {
-                self.unlock(attempt, sub_batch.locks());
-                return vote;
-            }
+        let Intent { position, ttl_start, .. } = self.intents.get_mut(id);
+        let position = *position;
+        if let Some(start) = ttl_start {
+            // The intent may have waited for its locks.
+            *start = self.time_bounds.latest;
+            self.note_start();
         }
-        intent.state = IntentState::Voted(vote.clone());
-        self.intents.put(attempt, intent);
+        let vote = Vote::Yes { position, results: results.clone() };
+        self.intents.set_state(id, IntentState::Voted(Vote::Yes { position, results }));
+        vote
+    }
+
+    #[cold]
+    fn vote_against(&mut self, id: IntentId, sub_batch: &SubBatchRef, error: EvalError) -> Vote {
+        let position = sub_batch.id().map(|_| self.intents[id].position);
+        let vote = match error {
+            EvalError::Abort(reason) => Vote::No { position, reason },
+            EvalError::Duplicate(duplicate) => Vote::Duplicate(duplicate),
+            EvalError::Conflict => Vote::Conflict,
+            EvalError::InDoubt => Vote::InDoubt,
+        };
+        if let Vote::No { position: Some(_), .. } = vote {
+            let kept = sub_batch.id().map(Lock::of_id);
+            self.unlock(id, sub_batch.locks().filter(|&lock| Some(lock) != kept));
+            self.intents.get_mut(id).sub_batch = SubBatch::id_only(sub_batch.id());
+            self.intents.set_state(id, IntentState::Voted(vote.clone()));
+        } else {
+            self.release(id);
+        }
         vote
     }
 
     /// Applies home's decision. Rule 11: this cannot fail, because the Prepare ruled out every
     /// failure, and the locks have been held since.
+    #[inline(always)]
     pub(crate) fn resolve(
         &mut self,
         attempt: Attempt,
         position: Option<ApplyPosition>,
-        decision: Decision,
+        decision: &Decision,
+        committed: Option<CommitTime>,
         out: &mut Outputs,
     ) -> Option<Ack> {
-        let is_commit = matches!(decision, Decision::Commit(_) | Decision::AssignOffsets);
         let ours = |at: &ApplyPosition| position.is_none_or(|position| position == *at);
-        let Some(intent) = &mut self.intents.take_if(attempt, |it| ours(&it.position)) else {
-            rare!("a resolve found its intent gone");
-            let is_lost = |named| self.tears.was_never_made(attempt, named, self.position);
-            if is_commit && position.is_some_and(is_lost) {
-                rare!("a participant had lost the intent of a committed batch");
-                self.report_tear(
-                    attempt,
-                    "it committed at its home, and our log has lost its part",
-                );
-            }
-            // Even a torn batch is acknowledged. Otherwise home would hold its record for ever.
-            return match decision {
-                Decision::Commit(_) | Decision::RecordAbort(_) => Some(Ack::Resolved),
-                // Usually this is a late duplicate, and home has logged the offsets and ignores the
-                // answer. But a trusted disk may have lost the intent, and then without an answer
-                // home would hold the batch's locks for ever.
-                Decision::AssignOffsets => Some(Ack::OffsetsAssigned(PartResults::default())),
-                Decision::Abort => None,
-            };
+        let Some(id) = self.intents.find(attempt).filter(|&id| ours(&self.intents[id].position))
+        else {
+            return self.resolve_without_intent(attempt, position, decision);
         };
-        if is_commit && matches!(intent.state, IntentState::Voted(Vote::No { .. })) {
-            // The log lost our vote for the batch, and the intent has voted again. It now has only
-            // the request ID, which must still get the outcome, or a retry would run again.
-            self.report_tear(attempt, "it committed at its home, and our log has lost its vote");
-            intent.state = IntentState::Applied(PartResults::default());
+        if let Some(committed) = committed.filter(|_| position.is_some()) {
+            self.start_ttls_at(committed, id);
         }
-        let sub_batch = &intent.sub_batch.open();
+        if !matches!(self.intents[id].pending_vote(), Some(Vote::Yes { .. }))
+            && !self.can_take(decision, id)
+        {
+            self.release(id);
+            return self.resolve_without_intent(attempt, position, decision);
+        }
         match decision {
+            Decision::Commit(receipt) => {
+                let intent = &self.intents.remove(id);
+                let sub_batch = &intent.sub_batch.open();
+                self.unlock(id, sub_batch.locks());
+                // No step is left, unless an old disk has lost some that home was told of.
+                while !self.apply_intent(intent, sub_batch, out) {}
+                self.spares.results.clear();
+                if sub_batch.has_id() {
+                    let receipt = receipt.clone().expect("the ID's partition is told the outcome");
+                    self.finish_intent(intent, &Ok(receipt));
+                }
+                Some(Ack::Resolved)
+            }
+            Decision::AssignOffsets => self.assign_offsets(attempt, position, id, out),
+            Decision::RecordAbort(reason) => {
+                let intent = &self.release(id);
+                self.finish_intent(intent, &Err(reason.clone()));
+                Some(Ack::Resolved)
+            }
             Decision::Abort => {
+                let intent = &self.release(id);
                 if self.has_begun_to_apply(intent) {
                     // This happens only if home continued from a trusted disk that had lost
                     // entries. A participant cannot check whether it did.
@@ -163,37 +161,73 @@ impl RaftGroupState {
                         "we applied our part, and its home has lost the record",
                     );
                 }
-                self.unlock(attempt, sub_batch.locks());
                 None
             }
-            // An old disk lost the entry that gave the intent its locks, and our vote with it.
-            _ if matches!(intent.state, IntentState::Queued) => {
-                self.report_tear(
-                    attempt,
-                    "it committed at its home, and our log has lost its vote",
-                );
-                self.unlock(attempt, sub_batch.locks());
-                self.resolve(attempt, position, decision, out)
-            }
-            Decision::AssignOffsets => {
-                let Some(offsets) = self.apply_intent(intent, sub_batch, out) else {
-                    let again = RaftGroupCommand::Resolve { attempt, position, decision };
-                    return self.leave_unfinished(attempt, intent, again, out);
-                };
-                self.hold_write_locks(attempt, intent.clone(), offsets.clone());
-                Some(Ack::OffsetsAssigned(offsets))
-            }
-            Decision::Commit(receipt) => {
-                // No step is left, unless an old disk has lost some that home was told of.
-                while self.apply_intent(intent, sub_batch, out).is_none() {}
-                self.finish_intent(attempt, sub_batch, receipt.map(Ok).as_ref());
-                Some(Ack::Resolved)
-            }
-            Decision::RecordAbort(reason) => {
-                self.finish_intent(attempt, sub_batch, Some(&Err(reason)));
-                Some(Ack::Resolved)
-            }
         }
+    }
+
+    /// Whether an intent with no pending vote for its batch can take the decision. If it is told of a
+    /// commit before it has been applied, an old disk has lost the entry at which it voted.
+    #[inline(never)]
+    fn can_take(&mut self, decision: &Decision, id: IntentId) -> bool {
+        let is_queued = match self.intents[id].state {
+            IntentState::Queued if *decision != Decision::Abort => true,
+            IntentState::Voted(Vote::No { .. }) if decision.is_commit() => false,
+            _ => return true,
+        };
+        let why = "it committed at its home, and our log has lost its vote";
+        self.report_tear(self.intents.attempt(id), why);
+        if !is_queued {
+            // It has voted again, and now has only the request ID. That must still get the outcome, or
+            // a retry would run again.
+            self.intents.set_state(id, IntentState::Applied(PartResults::default()));
+        }
+        !is_queued
+    }
+
+    #[inline(never)]
+    fn resolve_without_intent(
+        &mut self,
+        attempt: Attempt,
+        position: Option<ApplyPosition>,
+        decision: &Decision,
+    ) -> Option<Ack> {
+        rare!("a resolve found its intent gone");
+        let is_lost = |named| self.tears.was_never_made(attempt, named, self.position);
+        if decision.is_commit() && position.is_some_and(is_lost) {
+            rare!("a participant had lost the intent of a committed batch");
+            self.report_tear(attempt, "it committed at its home, and our log has lost its part");
+        }
+        // Even a torn batch is acknowledged. Otherwise home would hold its record for ever.
+        match decision {
+            Decision::Commit(_) | Decision::RecordAbort(_) => Some(Ack::Resolved),
+            // Usually this is a late duplicate, and home has logged the offsets and ignores the
+            // answer. But a trusted disk may have lost the intent, and then without an answer
+            // home would hold the batch's locks for ever.
+            Decision::AssignOffsets => Some(Ack::OffsetsAssigned(PartResults::default())),
+            Decision::Abort => None,
+        }
+    }
+
+    #[inline(never)]
+    fn assign_offsets(
+        &mut self,
+        attempt: Attempt,
+        position: Option<ApplyPosition>,
+        id: IntentId,
+        out: &mut Outputs,
+    ) -> Option<Ack> {
+        let intent = &self.intents[id].clone();
+        let sub_batch = &intent.sub_batch.open();
+        if !self.apply_intent(intent, sub_batch, out) {
+            let decision = Decision::AssignOffsets;
+            let again = RaftGroupCommand::Resolve { attempt, position, decision };
+            out.push(ApplyOutput::Unfinished(again.into()));
+            return None;
+        }
+        let offsets = self.spares.results.take();
+        self.hold_write_locks(id, sub_batch, offsets.clone());
+        Some(Ack::OffsetsAssigned(offsets))
     }
 
     fn report_tear(&mut self, attempt: Attempt, why: &str) {
@@ -203,38 +237,48 @@ impl RaftGroupState {
         tracing::error!(%group, "batch {attempt} is torn: {why}. Only old disks can do that");
     }
 
-    /// Applies an intent's sub-batch unless that has been done, and returns its events' offsets.
-    /// Returns `None` if it has more staged rows to publish.
+    /// Applies an intent's sub-batch unless that has been done, and gathers its events' offsets.
+    /// Returns false if it has more staged rows to publish.
     #[inline(always)]
     pub(crate) fn apply_intent(
         &mut self,
         Intent { state, position, ttl_start, .. }: &Intent,
         sub_batch: &SubBatchRef,
         out: &mut Outputs,
-    ) -> Option<PartResults> {
+    ) -> bool {
         match state {
             IntentState::Voted(Vote::Yes { results, .. }) => {
-                let offsets = self.apply_sub_batch(sub_batch, results, *ttl_start, out)?;
+                if !self.apply_sub_batch(sub_batch, results, *ttl_start, out) {
+                    return false;
+                }
                 self.note_applied(*position, sub_batch);
-                Some(offsets)
             }
-            IntentState::Applied(offsets) => Some(offsets.clone()),
+            IntentState::Applied(offsets) => self.spares.results.add(offsets),
             _ => panic!("a batch committed without our vote: {state:?}"),
         }
+        true
     }
 
-    /// Releases the sub-batch's locks, and stores the outcome if it has the request ID.
-    pub(crate) fn finish_intent(
-        &mut self,
-        attempt: Attempt,
-        sub_batch: &SubBatchRef,
-        outcome: Option<&FinalOutcome>,
-    ) {
-        self.unlock(attempt, sub_batch.locks());
-        if let Some(id) = &sub_batch.id() {
-            let outcome = outcome.expect("the ID's partition is told the outcome");
+    /// Stores the outcome of an intent that has been released, if it has the request ID.
+    pub(crate) fn finish_intent(&mut self, intent: &Intent, outcome: &FinalOutcome) {
+        if let Some(id) = &intent.sub_batch.open().id() {
             self.remember(id, outcome);
         }
+    }
+}
+
+#[cfg(test)]
+impl RaftGroupState {
+    /// Prepares the sub-batch by the state's present time.
+    pub(crate) fn prepare_checked(
+        &mut self,
+        attempt: Attempt,
+        priority: crate::Priority,
+        sub_batch: &SubBatch,
+    ) -> Option<Vote> {
+        let (is_checked, begins_ttl, open) = (true, false, &sub_batch.open());
+        let sub_batch = sub_batch.bytes();
+        self.prepare(&PrepareCommand { attempt, priority, is_checked, begins_ttl, sub_batch }, open)
     }
 }
 
@@ -246,7 +290,7 @@ mod tests {
     use super::*;
     use crate::locks::LockTarget;
     use crate::part::ExpectRef;
-    use crate::{BatchPart, IdLifetime, KeyRef, RequestIdPart, SubBatchHeader};
+    use crate::{BatchPart, IdLifetime, KeyRef, Priority, RequestIdPart, SubBatchHeader};
 
     /// The hash of a lock is not secret, so a client can make a key collide with its own ID.
     #[test]
@@ -267,10 +311,10 @@ mod tests {
             sequence: 1,
         };
         let priority = Priority { arrived: Timestamp(0), first: attempt };
-        let vote = state.prepare(attempt, priority, &sub_batch.open(), PrepareKind::default());
+        let vote = state.prepare_checked(attempt, priority, &sub_batch);
         assert!(matches!(vote, Some(Vote::No { .. })));
-        state.resolve(attempt, None, Decision::Abort, &mut Outputs::new());
-        assert!(state.locks.is_empty());
+        state.resolve(attempt, None, &Decision::Abort, None, &mut Outputs::new());
+        assert!(!state.intents.has_locks());
     }
 
     /// After `recover` or `trust-disk`, the log may lack the entry at which the intent voted for
@@ -291,21 +335,16 @@ mod tests {
             let (home, session) = (RaftGroupId(0), crate::SessionId::HOME);
             let attempt = Attempt { home, term: Term(1), session, sequence: 1 };
             let priority = Priority { arrived: Timestamp(0), first: attempt };
-            let vote = state.prepare(
-                attempt,
-                priority,
-                &SubBatch::new(header, &parts).open(),
-                PrepareKind::default(),
-            );
+            let vote = state.prepare_checked(attempt, priority, &SubBatch::new(header, &parts));
             let Some(Vote::No { position, .. }) = vote else { panic!("{vote:?}") };
 
-            let mut resolve = |it| state.resolve(attempt, position, it, &mut Outputs::new());
+            let mut resolve = |it| state.resolve(attempt, position, &it, None, &mut Outputs::new());
             if assigns_offsets {
                 assert!(matches!(resolve(Decision::AssignOffsets), Some(Ack::OffsetsAssigned(_))));
             }
             let commit = Decision::Commit(Some(Default::default()));
             assert!(matches!(resolve(commit), Some(Ack::Resolved)));
-            assert!(state.locks.is_empty() && state.tears.count == 1);
+            assert!(!state.intents.has_locks() && state.tears.count == 1);
             assert!(state.duplicate(&id).is_some(), "a retry would run again");
         }
     }

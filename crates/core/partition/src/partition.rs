@@ -13,11 +13,12 @@ use kore_time::{DeletionDelays, Starts};
 
 use crate::changes::PendingChanges;
 use crate::event_ages::EventAging;
-use crate::intent::{IntentState, Intents};
-use crate::locks::{Lock, Locks};
+use crate::intent::IntentState;
+use crate::intent_ring::Intents;
+use crate::locks::Lock;
 use crate::output::{Outputs, Spares};
-use crate::request_ids::RequestIds;
-use crate::slab_map::SlabMap;
+use crate::record_ring::Records;
+use crate::request_ids::{RequestIds, pack};
 use crate::snapshots::Snapshots;
 use crate::table::{DroppedOrders, RowRef, Table};
 use crate::tears::TearDetector;
@@ -54,10 +55,9 @@ pub struct RaftGroupState {
     pub(crate) fence_passes_reads: bool,
     pub(crate) request_ids: RequestIds,
     pub(crate) intents: Intents,
-    pub(crate) locks: Locks,
     /// The queued intents that the current command may have unblocked.
     pub(crate) wake_candidates: BTreeSet<Attempt>,
-    pub(crate) records: SlabMap<Attempt, TxnRecord>,
+    pub(crate) records: Records,
     /// See [`Self::membership`].
     pub(crate) membership: Vec<u8>,
     /// See [`Self::term_history`].
@@ -111,9 +111,8 @@ impl RaftGroupState {
             fence_passes_reads: false,
             request_ids: RequestIds::new(id_window),
             intents: Intents::default(),
-            locks: Locks::default(),
             wake_candidates: BTreeSet::new(),
-            records: SlabMap::default(),
+            records: Records::default(),
             membership: Vec::new(),
             term_history: Vec::new(),
             epoch_starts: Vec::new(),
@@ -176,17 +175,17 @@ impl RaftGroupState {
     }
 
     pub fn record(&self, attempt: Attempt) -> Option<&TxnRecord> {
-        self.records.get(&attempt)
+        self.records.get(attempt)
     }
 
     /// The attempts that have transaction records, in order.
     pub fn recorded(&self) -> impl Iterator<Item = Attempt> {
-        self.records.sorted().map(|(attempt, _)| attempt)
+        self.records.iter().map(|(attempt, _)| attempt)
     }
 
     /// Like [`Self::recorded`], but cheaper. The order differs between replicas.
     pub fn recorded_in_any_order(&self) -> impl Iterator<Item = Attempt> {
-        self.records.keys()
+        self.recorded()
     }
 
     pub fn next_offsets(&self) -> &EndOffsets {
@@ -220,15 +219,13 @@ impl RaftGroupState {
 
     pub(crate) fn remember(&mut self, id: &RequestIdPart, outcome: &FinalOutcome) {
         self.note_start();
-        self.request_ids.remember(id, outcome, self.time_bounds);
+        self.request_ids.remember(id, &pack(outcome), self.time_bounds);
     }
 
     /// Whether a batch has voted under this request ID, and its outcome is not stored yet.
     pub fn is_deciding(&self, id: &RequestIdPart) -> bool {
-        let holders = self.locks.queue(Lock::of_id(*id).target).iter();
-        holders
-            .filter_map(|(attempt, _)| self.intents.get(*attempt))
-            .any(|intent| matches!(intent.state, IntentState::Voted(_) | IntentState::Applied(_)))
+        let mut states = self.intents.holders(Lock::of_id(*id).target).map(|(it, _)| &it.state);
+        states.any(|it| matches!(it, IntentState::Voted(_) | IntentState::Applied(_)))
     }
 
     /// The tables and streams that hold something here.
@@ -290,7 +287,7 @@ impl RaftGroupState {
     /// Whether a batch that uses it has this Raft group's vote, and so may commit even after its
     /// drop.
     pub fn has_vote_on(&self, collection: Collection) -> bool {
-        self.intents.all.values().any(|intent| {
+        self.intents.values().any(|intent| {
             matches!(intent.state, IntentState::Voted(Vote::Yes { .. }))
                 && intent.sub_batch.open().parts().any(|(_, part)| part.collection() == collection)
         })
@@ -333,8 +330,8 @@ impl RaftGroupState {
                 .map(|it| it.1.len())
                 .sum(),
             request_ids: self.request_ids.len(),
-            intents: self.intents.all.len(),
-            oldest_intent: self.intents.all.values().map(|intent| intent.since).min(),
+            intents: self.intents.len(),
+            oldest_intent: self.intents.values().map(|intent| intent.since).min(),
             records: self.records.len(),
             torn_batches: self.tears.count,
         }
@@ -394,7 +391,7 @@ impl RaftGroupState {
     /// the leader then proposes the drop again later.
     pub(crate) fn drop_collection(&mut self, collection: Collection, out: &mut Outputs) {
         self.dropped.insert(collection);
-        let mut sub_batches = self.intents.all.values().map(|intent| intent.sub_batch.open());
+        let mut sub_batches = self.intents.values().map(|intent| intent.sub_batch.open());
         if sub_batches
             .any(|sub_batch| sub_batch.parts().any(|(_, part)| part.collection() == collection))
         {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::hash_index::KeyHash;
 use crate::sub_batch::{Op, SubBatchRef};
 use crate::table::Table;
-use crate::{KeyRef, RaftGroupCommand, RaftGroupState, RowKey};
+use crate::{BatchCommand, KeyRef, RaftGroupState, RowKey};
 
 /// How many commands, or expired rows, take each step together.
 pub(crate) const PREFETCH_MAX: usize = 32;
@@ -20,59 +20,33 @@ pub(crate) const LOOKUPS_MAX: usize = 96;
 type Rows<'a> = ArrayVec<(&'a Table, KeyHash), LOOKUPS_MAX>;
 
 impl RaftGroupState {
-    /// Prefetches all that these commands will read. They are slices of `entry`.
+    /// Prefetches what the next flat commands will read, and returns the length of what follows
+    /// those. `commands` is a slice of `buffer`.
     #[inline(never)]
-    pub(crate) fn prefetch_for(&self, commands: &[RaftGroupCommand<&[u8]>], entry: &Bytes) {
-        let (mut rows, mut resolved) = (Rows::new(), ArrayVec::<_, PREFETCH_MAX>::new());
-        let mut records = ArrayVec::<_, LOOKUPS_MAX>::new();
-        for command in commands {
-            let (attempt, sub_batch) = match command {
-                RaftGroupCommand::Prepare { attempt, sub_batch, .. }
-                | RaftGroupCommand::TtlPrepare { attempt, sub_batch, .. }
-                | RaftGroupCommand::UncheckedPrepare { attempt, sub_batch, .. } => {
-                    (attempt, sub_batch)
-                }
-                RaftGroupCommand::Decide(decide) => {
-                    self.records.prefetch_index(&decide.attempt);
-                    (&decide.attempt, &decide.sub_batch)
-                }
-                RaftGroupCommand::Resolve { attempt, .. }
-                | RaftGroupCommand::TtlResolve { attempt, .. } => {
-                    resolved.push(self.intents.all.prefetch_index(attempt));
+    pub(crate) fn prefetch_for(&self, mut commands: &[u8], buffer: &Bytes) -> usize {
+        prefetch_bytes(commands.as_ptr(), commands.len().min(PREFETCH_MAX * 192));
+        let (mut rows, mut intents) = (Rows::new(), ArrayVec::<_, PREFETCH_MAX>::new());
+        for _ in 0..PREFETCH_MAX {
+            let Some((command, rest)) = BatchCommand::read(commands) else { break };
+            commands = rest;
+            let sub_batch = match command {
+                BatchCommand::Prepare(prepare) => prepare.sub_batch,
+                BatchCommand::Decide(decide) => decide.sub_batch,
+                BatchCommand::Resolve(resolve) => {
+                    intents.extend(self.intents.prefetch(resolve.attempt));
                     continue;
                 }
-                RaftGroupCommand::Forget(attempts) => {
-                    attempts
-                        .iter()
-                        .for_each(|it| _ = records.try_push(self.records.prefetch_index(it)));
-                    continue;
-                }
-                _ => continue,
+                BatchCommand::Forget(_) => continue,
             };
-            self.intents.all.prefetch_index(attempt);
-            if let Some(sub_batch) = &SubBatchRef::open(sub_batch, entry) {
-                sub_batch.locks().for_each(|lock| _ = self.locks.prefetch_index(lock));
+            if let Some(sub_batch) = &SubBatchRef::open(sub_batch, buffer) {
                 self.prefetch_indexes(sub_batch, &mut rows);
             }
         }
-
-        let mut intents = ArrayVec::<_, PREFETCH_MAX>::new();
-        for &hash in &resolved {
-            if let Some(at) = self.intents.all.prefetch_value(hash) {
-                intents.push(at);
-            }
-        }
-        let intents = intents.iter().map(|&at| self.intents.all.prefetched(at));
-        records.iter().for_each(|&hash| _ = self.records.prefetch_value(hash));
-        intents.clone().for_each(|intent| intent.sub_batch.prefetch());
-        let mut locks = ArrayVec::<_, LOOKUPS_MAX>::new();
-        for intent in intents {
-            let sub_batch = &intent.sub_batch.open();
-            sub_batch.locks().for_each(|lock| _ = locks.try_push(self.locks.prefetch_index(lock)));
-            self.prefetch_indexes(sub_batch, &mut rows);
-        }
-        locks.iter().for_each(|&hash| self.locks.prefetch_queue(hash));
+        let sub_batches = intents.iter().map(|&id| &self.intents[id].sub_batch);
+        sub_batches.clone().for_each(|sub_batch| sub_batch.prefetch());
+        sub_batches.for_each(|sub_batch| self.prefetch_indexes(&sub_batch.open(), &mut rows));
         Table::prefetch_rows(rows.iter().copied());
+        commands.len()
     }
 
     /// Prefetches the rows that these gets are about to read.

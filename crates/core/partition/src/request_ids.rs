@@ -304,12 +304,8 @@ impl RequestIds {
         }
     }
 
-    pub fn remember(
-        &mut self,
-        id: &RequestIdPart,
-        outcome: &FinalOutcome,
-        time_bounds: TimeBounds,
-    ) {
+    /// `outcome` is [packed](pack).
+    pub fn remember(&mut self, id: &RequestIdPart, outcome: &[u8], time_bounds: TimeBounds) {
         assert!(self.find(id).is_none(), "a request ID gets one outcome");
         let (key, until, is_chosen) = match id.lifetime {
             IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
@@ -327,7 +323,7 @@ impl RequestIds {
                 (BucketKey::after(began + keep), time_bounds.latest, true)
             }
         };
-        let outcome = pack(outcome);
+        let outcome = PackedOutcome::from_slice(outcome);
         let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, outcome };
         let bucket = self.insert(key, until, is_chosen, stored);
         if bucket.saved + 1 == bucket.outcomes.len() {
@@ -589,7 +585,7 @@ impl RequestIds {
 }
 
 /// Encodes an outcome with no spare capacity, because it is kept as long as its ID.
-fn pack(outcome: &FinalOutcome) -> PackedOutcome {
+pub(crate) fn pack(outcome: &FinalOutcome) -> PackedOutcome {
     let mut inline = [0; INLINE_BYTES];
     match postcard::to_slice(outcome, &mut inline).map(|packed| packed.len()) {
         Ok(len) => PackedOutcome::from_buf_and_len(inline, len),
@@ -617,7 +613,11 @@ mod tests {
         ids.note(&id, now);
         let answer = ids.duplicate(&id, now, now);
         if answer.is_none() {
-            ids.remember(&id, &Ok(Default::default()), TimeBounds { earliest: now, latest: now });
+            ids.remember(
+                &id,
+                &pack(&Ok(Default::default())),
+                TimeBounds { earliest: now, latest: now },
+            );
         }
         answer
     }
@@ -680,7 +680,7 @@ mod tests {
             for number in 0..100 {
                 let lifetime = IdLifetime::Generated { created: Timestamp(0) };
                 let id = RequestIdPart { digest: [number; 16], fingerprint: [0; 8], lifetime };
-                ids.remember(&id, &Ok(Default::default()), time);
+                ids.remember(&id, &pack(&Ok(Default::default())), time);
             }
             ids.save(|change| {
                 loaded.load(change);

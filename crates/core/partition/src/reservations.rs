@@ -36,7 +36,7 @@ impl RaftGroupState {
 
     fn used_collections(&self) -> BTreeSet<Collection> {
         let mut used: BTreeSet<_> = self.collections().collect();
-        for intent in self.intents.all.values() {
+        for intent in self.intents.values() {
             used.extend(intent.sub_batch.open().parts().map(|(_, part)| part.collection()));
         }
         used

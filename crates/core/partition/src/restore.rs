@@ -76,10 +76,10 @@ impl RaftGroupState {
     }
 
     pub fn cut_summary(&self) -> CutSummary {
-        let voters = self.records.sorted().flat_map(|(attempt, record)| {
+        let voters = self.records.iter().flat_map(|(attempt, record)| {
             record.participants.iter().map(move |it| (attempt, it.group, it.position))
         });
-        let intents = self.intents.all.sorted();
+        let intents = self.intents.sorted();
         let applied = intents.filter(|(_, it)| matches!(it.state, IntentState::Applied(_)));
         CutSummary {
             position: self.position,

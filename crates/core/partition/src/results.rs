@@ -1,12 +1,43 @@
 //! The results of a batch's parts, which are gathered from its Raft groups into a receipt.
 
-use kore_model::{EventOffset, Receipt, Row, WriteResult};
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use kore_model::{EventOffset, Row, Version, WriteResult};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use zerocopy_derive::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-/// The results of some of a batch's parts, each with its number among the parts of its kind.
-#[derive(Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PartResults(pub(crate) SmallVec<[(u32, PartResult); 2]>);
+use crate::ApplyPosition;
+
+/// The results of some of a batch's parts, each with its number among the parts of its kind. They keep
+/// their order. Those that begin it take no memory, as far as they are [`PlainWrites`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PartResults {
+    /// The position that the plain writes' versions follow, or 0 if they have none.
+    base: ApplyPosition,
+    plain: PlainWrites,
+    others: Vec<(u32, PartResult)>,
+}
+
+/// The usual results of a vote, as a bit for each of the batch's first eight writes.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Hash,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+    Unaligned,
+)]
+#[repr(C)]
+pub struct PlainWrites {
+    /// The puts and deletes. In turn, they have the versions that follow the intent's position.
+    versioned: u8,
+    /// The adds that share their locks, and so learn nothing.
+    added: u8,
+}
 
 /// The result of one read, write or event.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,55 +47,131 @@ pub(crate) enum PartResult {
     Event(EventOffset),
 }
 
-impl Clone for PartResults {
-    /// The derived code takes several times as long for the usual one result.
-    #[inline]
-    fn clone(&self) -> Self {
-        let mut copy = Self::default();
-        copy.merge(self);
-        copy
+impl PlainWrites {
+    /// The results of the intent at `position`.
+    #[inline(always)]
+    pub fn results(self, position: ApplyPosition) -> PartResults {
+        let base = if self.versioned == 0 { ApplyPosition(0) } else { position };
+        PartResults { base, plain: self, others: Vec::new() }
+    }
+
+    /// Each write's number and result.
+    #[inline(always)]
+    pub(crate) fn iter(self, position: ApplyPosition) -> impl Iterator<Item = (u32, WriteResult)> {
+        let (mut left, mut version) = (self.versioned | self.added, position.0);
+        std::iter::from_fn(move || {
+            let number = std::num::NonZero::new(left)?.trailing_zeros();
+            left &= left.wrapping_sub(1);
+            if self.versioned >> number & 1 == 0 {
+                return Some((number, WriteResult::Added));
+            }
+            version = version.wrapping_add(1);
+            Some((number, WriteResult::Version(Version(version))))
+        })
     }
 }
 
 impl PartResults {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.plain == PlainWrites::default() && self.others.is_empty()
+    }
+
+    /// All the results of the intent at `position`, if they fit in that form.
+    #[inline(always)]
+    pub fn as_plain(&self, position: ApplyPosition) -> Option<PlainWrites> {
+        let follows = self.base == position || self.plain.versioned == 0;
+        (follows && self.others.is_empty()).then_some(self.plain)
+    }
+
     #[inline]
     pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|result| self.0.push(result.clone()));
+        if self.is_empty() {
+            return self.clone_from(other);
+        }
+        other.iter().for_each(|(number, result)| self.push(number, result));
     }
 
     /// The size of the values that were read.
     #[inline]
     pub fn read_bytes(&self) -> usize {
-        let bytes = self.0.iter().map(|(_, result)| match result {
+        let bytes = self.others.iter().map(|(_, result)| match result {
             PartResult::Read(Some(row)) => row.value.len(),
             _ => 0,
         });
         bytes.sum()
     }
 
-    #[inline]
     pub(crate) fn push(&mut self, number: u32, result: PartResult) {
-        self.0.push((number, result));
+        match result {
+            PartResult::Write(written) => self.push_write(number, written),
+            _ => self.others.push((number, result)),
+        }
     }
 
-    pub(crate) fn writes(&self) -> impl Iterator<Item = WriteResult> {
-        self.0
-            .iter()
-            .filter_map(|(_, it)| if let PartResult::Write(it) = it { Some(*it) } else { None })
-    }
-
-    /// Fills an empty receipt. Between them, `all` must have each of the batch's results exactly once.
-    pub(crate) fn receipt(all: &[&Self], mut receipt: Receipt) -> Receipt {
-        let mut results = SmallVec::<[_; 8]>::new();
-        all.iter().flat_map(|it| &it.0).for_each(|result| results.push(result));
-        results.sort_unstable_by_key(|(number, _)| *number);
-        for (_, result) in results {
-            match result {
-                PartResult::Read(row) => receipt.reads.push(row.as_deref().cloned()),
-                PartResult::Write(written) => receipt.writes.push(*written),
-                PartResult::Event(offset) => receipt.events.push(*offset),
+    #[inline(always)]
+    pub(crate) fn push_write(&mut self, number: u32, written: WriteResult) {
+        let PlainWrites { versioned, added } = &mut self.plain;
+        if number < u8::BITS && (*versioned | *added) >> number == 0 && self.others.is_empty() {
+            match written {
+                WriteResult::Added => return *added |= 1 << number,
+                WriteResult::Version(Version(version)) => {
+                    if *versioned == 0 {
+                        self.base.0 = version.wrapping_sub(1);
+                        return *versioned = 1 << number;
+                    } else if version.wrapping_sub(self.base.0) == versioned.count_ones() as u64 + 1
+                    {
+                        return *versioned |= 1 << number;
+                    }
+                }
+                WriteResult::Counter { .. } => {}
             }
         }
-        receipt
+        self.others.push((number, PartResult::Write(written)));
+    }
+
+    #[inline(always)]
+    pub(crate) fn writes(&self) -> impl Iterator<Item = WriteResult> {
+        let others = self.others.iter().filter_map(|(_, result)| match result {
+            PartResult::Write(written) => Some(*written),
+            _ => None,
+        });
+        self.plain_writes().map(|(_, written)| written).chain(others)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (u32, PartResult)> {
+        let plain = self.plain_writes().map(|(number, it)| (number, PartResult::Write(it)));
+        plain.chain(self.others.iter().cloned())
+    }
+
+    #[inline(always)]
+    pub(crate) fn plain_writes(&self) -> impl Iterator<Item = (u32, WriteResult)> + use<> {
+        self.plain.iter(self.base)
+    }
+
+    /// The results that follow the plain writes.
+    #[inline(always)]
+    pub(crate) fn others(&self) -> &[(u32, PartResult)] {
+        &self.others
+    }
+}
+
+/// The stored form, which is a plain list.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "PartResults")]
+struct ResultList(Vec<(u32, PartResult)>);
+
+impl Serialize for PartResults {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        ResultList(self.iter().collect()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PartResults {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut results = Self::default();
+        let ResultList(list) = ResultList::deserialize(deserializer)?;
+        list.into_iter().for_each(|(number, result)| results.push(number, result));
+        Ok(results)
     }
 }

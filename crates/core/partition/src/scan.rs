@@ -87,8 +87,7 @@ impl RaftGroupState {
     /// The keys that have been written since an unresolved add to them voted. Adds that share a lock are applied in any
     /// order, so the sum may then have a later add and lack one that was acknowledged before it.
     fn overtaken_counters(&self, table: TableId) -> BTreeSet<&[u8]> {
-        let voted =
-            self.intents.all.values().filter(|it| matches!(it.state, IntentState::Voted(_)));
+        let voted = self.intents.values().filter(|it| matches!(it.state, IntentState::Voted(_)));
         let keys = voted.flat_map(|intent| {
             intent.sub_batch.open().parts().filter_map(move |(_, part)| match part {
                 BatchPart::Write(key, change)

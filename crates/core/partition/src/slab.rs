@@ -19,10 +19,6 @@ impl<T> Default for Slab<T> {
 }
 
 impl<T> Slab<T> {
-    pub fn len(&self) -> usize {
-        self.slots.len() - self.free.len()
-    }
-
     /// The number of slots, used or free.
     pub fn capacity(&self) -> usize {
         self.slots.len()
@@ -57,10 +53,6 @@ impl<T> Slab<T> {
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.slots.iter_mut().flatten()
-    }
-
-    pub fn into_values(self) -> impl Iterator<Item = T> {
-        self.slots.into_iter().flatten()
     }
 
     #[cold]

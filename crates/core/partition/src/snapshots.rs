@@ -18,9 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::intent::IntentState;
 use crate::sub_batch::SubBatchRef;
 use crate::table::{Mark, OrderedKey, PartitionSizes, RowRef, SavedRow, Table, saved_bytes};
-use crate::{
-    ApplyPosition, BatchPart, ChangeRef, Collection, Decision, RaftGroupState, SubBatch, Vote,
-};
+use crate::{ApplyPosition, BatchPart, ChangeRef, Collection, RaftGroupState, SubBatch, Vote};
 
 /// A log entry's order to every replica about its snapshots. It has an entry to itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -147,11 +145,11 @@ impl RaftGroupState {
             self.snapshots.settling.insert((id, table), settling);
         }
         self.finish_settling();
-        for (_, record) in self.records.sorted() {
-            let committed = record.participants.iter().filter(|it| {
-                let decision = record.decision(it.group, it.position);
-                matches!(decision, Decision::Commit(_) | Decision::AssignOffsets)
-            });
+        for (_, record) in self.records.iter() {
+            let committed = record
+                .participants
+                .iter()
+                .filter(|it| record.decision(it.group, it.position).is_commit());
             report.committed.extend(committed.map(|it| (it.group, it.position.0)));
         }
         report
@@ -283,7 +281,7 @@ impl RaftGroupState {
         table: TableId,
         is_wanted: impl Fn(&[u8]) -> bool,
     ) -> impl Iterator<Item = ApplyPosition> {
-        let writers = self.intents.all.values().filter(move |intent| {
+        let writers = self.intents.values().filter(move |intent| {
             matches!(intent.state, IntentState::Voted(Vote::Yes { .. }))
                 && writes_to(&intent.sub_batch, table, &is_wanted)
         });

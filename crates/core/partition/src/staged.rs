@@ -14,12 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Codec, Reader};
 use crate::intent::{Intent, IntentState};
-use crate::locks::{LockTarget, Locks};
+use crate::intent_ring::Intents;
+use crate::locks::LockTarget;
 use crate::output::Outputs;
 use crate::part::EventRef;
-use crate::{
-    ApplyOutput, Attempt, BatchPart, KeyRef, RaftGroupCommand, RaftGroupState, Vote, rare,
-};
+use crate::{ApplyOutput, BatchPart, KeyRef, RaftGroupState, Vote, rare};
 
 /// A step ends with the row that takes it to this size, or to [`limits::BATCH_PARTS`] events.
 const STEP_BYTES: usize = 1 << 20;
@@ -79,9 +78,10 @@ fn decode_staged(value: &Bytes) -> impl Iterator<Item = Option<Event>> {
 }
 
 /// Whether this is a staged row that a batch may be about to publish.
-pub(crate) fn is_being_published(key: KeyRef, locks: &Locks) -> bool {
+pub(crate) fn is_being_published(key: KeyRef, intents: &Intents) -> bool {
     key.table == TransactionTable::Staged.id()
-        && !locks.is_free(KeyRef { table: TransactionTable::Heads.id(), bytes: head_of(key.bytes) })
+        && !intents
+            .is_free(KeyRef { table: TransactionTable::Heads.id(), bytes: head_of(key.bytes) })
 }
 
 impl RaftGroupState {
@@ -120,19 +120,6 @@ impl RaftGroupState {
         true
     }
 
-    /// Puts back an intent that has more to publish, and asks for its command `again`.
-    pub(crate) fn leave_unfinished<T>(
-        &mut self,
-        attempt: Attempt,
-        intent: &Intent,
-        again: RaftGroupCommand,
-        out: &mut Outputs,
-    ) -> Option<T> {
-        self.intents.put(attempt, intent.clone());
-        out.push(ApplyOutput::Unfinished(again.into()));
-        None
-    }
-
     /// Whether some of the intent has been applied, so that its batch must have committed.
     pub(crate) fn has_begun_to_apply(&self, intent: &Intent) -> bool {
         let has_begun = |(_, part)| matches!(part, BatchPart::Publish(rows) if self.first_unpublished(rows) > 0);
@@ -146,8 +133,8 @@ impl RaftGroupState {
     /// Whether a transaction has begun to be published, and has more events for this log.
     pub fn is_publishing(&self, log: EventLogId) -> bool {
         let has_more = |(_, part)| matches!(part, BatchPart::Publish(rows) if rows.log == log && self.first_unpublished(rows) < rows.count);
-        let holders = self.locks.queue(LockTarget::event_log(log, self.layout)).iter();
-        let mut intents = holders.filter_map(|(attempt, _)| self.intents.get(*attempt));
+        let mut intents =
+            self.intents.holders(LockTarget::event_log(log, self.layout)).map(|it| it.0);
         intents.any(|it| self.has_begun_to_apply(it) && it.sub_batch.open().parts().any(has_more))
     }
 

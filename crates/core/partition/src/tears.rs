@@ -81,12 +81,7 @@ mod tests {
 
     fn prepare(state: &mut RaftGroupState, sequence: u64) -> ApplyPosition {
         let priority = Priority { arrived: Timestamp(0), first: attempt(sequence) };
-        match state.prepare(
-            attempt(sequence),
-            priority,
-            &SubBatch::id_only(None).open(),
-            Default::default(),
-        ) {
+        match state.prepare_checked(attempt(sequence), priority, &SubBatch::id_only(None)) {
             Some(Vote::Yes { position, .. }) => position,
             other => panic!("{other:?}"),
         }
@@ -97,7 +92,8 @@ mod tests {
         state.resolve(
             attempt(sequence),
             Some(position),
-            Decision::Commit(None),
+            &Decision::Commit(None),
+            None,
             &mut Outputs::new(),
         );
         state.stats().torn_batches

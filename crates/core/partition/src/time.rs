@@ -236,7 +236,7 @@ impl RaftGroupState {
     /// Takes a new basis, for a time that has been set by `set_ms`.
     fn set_basis(&mut self, basis: TimeBasis, time: TimeBounds, set_ms: i64) -> &mut Timeline {
         // An intent that came before a row's expiry must still have come before it.
-        self.intents.all.values_mut().for_each(|intent| intent.since = intent.since.moved(set_ms));
+        self.intents.values_mut().for_each(|intent| intent.since = intent.since.moved(set_ms));
         let highest = self.highest_time();
         if set_ms < 0 {
             let by = Duration::from_millis(set_ms.unsigned_abs()).max(self.time() - time.earliest);

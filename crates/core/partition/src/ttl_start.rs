@@ -15,6 +15,7 @@ use kore_time::Moves;
 use serde::{Deserialize, Serialize};
 
 use crate::intent::{Intent, IntentState};
+use crate::intent_ring::IntentId;
 use crate::table::Expiry;
 use crate::time::is_of_producers;
 use crate::{
@@ -48,7 +49,7 @@ impl crate::SubBatchRef<'_> {
 impl RaftGroupState {
     /// Whether the attempt has an intent whose vote begins a TTL.
     pub fn begins_ttl(&self, attempt: Attempt) -> bool {
-        self.intents.has_ttl(attempt)
+        self.intents.get(attempt).is_some_and(|intent| intent.ttl_start.is_some())
     }
 
     /// The command that applies home's decision here.
@@ -68,27 +69,25 @@ impl RaftGroupState {
     }
 
     /// The time of a Decide in the entry that is being applied.
-    pub(crate) fn commit_time(&self) -> CommitTime {
+    pub fn commit_time(&self) -> CommitTime {
         CommitTime(self.time_bounds.latest.moved(-self.set_ms()))
     }
 
-    /// Lets the TTLs of the intent at `position` begin at the commit.
-    pub(crate) fn start_ttls_at(
-        &mut self,
-        CommitTime(elapsed): CommitTime,
-        attempt: Attempt,
-        position: Option<ApplyPosition>,
-    ) {
+    /// Lets the intent's TTLs begin at the commit.
+    #[inline(always)]
+    pub(crate) fn start_ttls_at(&mut self, CommitTime(elapsed): CommitTime, id: IntentId) {
+        if self.intents[id].ttl_start.is_none() {
+            return;
+        }
         let committed = elapsed.moved(self.set_ms()).min(self.time_bounds.latest);
-        let intent = self.intents.all.get_mut(&attempt).filter(|it| Some(it.position) == position);
-        if let Some(start) = intent.and_then(|it| it.ttl_start.as_mut()) {
+        if let Some(start) = &mut self.intents.get_mut(id).ttl_start {
             *start = committed.max(*start);
         }
     }
 
     /// Moves the lifetimes of the puts that have voted, as the leap would have moved their rows.
     pub(crate) fn move_ttl_starts(&mut self, moves: &Moves) {
-        for intent in self.intents.all.values_mut() {
+        for intent in self.intents.values_mut() {
             let by = intent.pending_ttls().map(|(_, version)| moves.of_row(version)).max();
             intent.ttl_start = intent.ttl_start.map(|start| start.moved(by.unwrap_or(0)));
         }
@@ -97,7 +96,7 @@ impl RaftGroupState {
     /// The expiry and the version of each row with a TTL. A put that has only voted counts with the
     /// latest expiry that it can have if it has committed.
     pub(crate) fn all_expiries(&self) -> impl Iterator<Item = Expiry> {
-        let pending = self.intents.all.values().flat_map(|intent| {
+        let pending = self.intents.values().flat_map(|intent| {
             let start = intent.ttl_start.unwrap_or_default().max(self.time_bounds.latest);
             intent.pending_ttls().map(move |(ttl, version)| (start + ttl, version))
         });

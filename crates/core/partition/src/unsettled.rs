@@ -12,7 +12,7 @@ impl RaftGroupState {
         let mut add = |attempt: Attempt, state| {
             parts.push(UnsettledPart { batch: attempt.to_string(), group: self.id, state })
         };
-        for (attempt, intent) in self.intents.all.sorted() {
+        for (attempt, intent) in self.intents.sorted() {
             let (mut writes, mut events) = (Vec::new(), Vec::new());
             for (_, part) in intent.sub_batch.open().parts() {
                 match part {
@@ -32,7 +32,7 @@ impl RaftGroupState {
                 add(attempt, UnsettledState::Intent { writes, events });
             }
         }
-        for (attempt, record) in self.records.sorted() {
+        for (attempt, record) in self.records.iter() {
             let participants: Vec<_> = record.participants.iter().map(|it| it.group).collect();
             let is_aborted = matches!(&record.phase, Phase::Resolving(Some(it)) if it.is_err());
             if !is_aborted && (is_ours || participants.iter().copied().any(&is_rebuilt)) {

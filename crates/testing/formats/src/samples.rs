@@ -6,12 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId};
 use kore_model::{
-    Add, Event, EventLogId, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,
-    TableId, Term, Timestamp,
+    AbortReason, Add, Event, EventLogId, Layout, NodeId, Offset, PartitionId, RaftGroupId,
+    StreamId, StreamPartition, TableId, Term, Timestamp,
 };
 use kore_partition::{
-    BatchPart, ChangeRef, EntryBuilder, IdLifetime, KeyRef, RaftGroupCommand, RequestIdPart,
-    SubBatch, SubBatchHeader, TimeBounds,
+    ApplyPosition, Attempt, BatchPart, ChangeRef, DecideCommand, Decision, EntryBuilder,
+    ForgetCommand, IdLifetime, KeyRef, Participant, PrepareCommand, Priority, RaftGroupCommand,
+    RaftGroupState, RequestIdPart, ResolveCommand, SessionId, SubBatch, SubBatchHeader, TimeBounds,
+    Voter,
 };
 use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, MemoryDisk, Wal, WalConfig};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,7 +47,34 @@ pub fn entries() -> Vec<String> {
     let id = Some(RequestIdPart { digest: [1; 16], fingerprint: [2; 8], lifetime });
     let sub_batch = SubBatch::new(SubBatchHeader { id, read_limit: Some(3) }, &parts);
     let entry = EntryBuilder::new(&RaftGroupCommand::Expire).finish(time);
-    vec![line("an entry", &entry), line("a sub-batch", sub_batch.bytes())]
+    vec![
+        line("an entry", &entry),
+        line("a sub-batch", sub_batch.bytes()),
+        line("flat commands", &flat_commands()),
+    ]
+}
+
+/// The commands of every batch, with none of their optional fields and with all.
+fn flat_commands() -> Vec<u8> {
+    let (home, mut out) = (RaftGroupId(1), Vec::new());
+    let first = Attempt { home, term: Term(2), session: SessionId::HOME, sequence: 3 };
+    let later = Attempt { term: Term(4 << 32), session: SessionId::first(RaftGroupId(5)), ..first };
+    let (priority, sub_batch) = (Priority { arrived: Timestamp(6 << 32), first }, b"sub-batch");
+    let committed = RaftGroupState::new(home, Layout::new(2, None), Duration::ZERO).commit_time();
+    for (attempt, is_full) in [(first, false), (later, true)] {
+        let (is_checked, begins_ttl) = (is_full, !is_full);
+        PrepareCommand { attempt, priority, is_checked, begins_ttl, sub_batch }.write(&mut out);
+        let position = ApplyPosition(attempt.term.0);
+        let voter = Participant { group: home, position, has_id: is_full, has_events: !is_full };
+        let (voters, none) = (&[Voter::new(voter, Default::default())], Default::default());
+        let votes = if is_full { Err(&AbortReason::Dropped) } else { Ok(&none) };
+        DecideCommand::write(attempt, &priority, sub_batch, voters, votes, &mut out);
+        let decision = if is_full { Decision::Abort } else { Decision::Commit(None) };
+        let committed = is_full.then_some(committed);
+        ResolveCommand::write(attempt, Some(position), &decision, committed, &mut out);
+        ForgetCommand::only(attempt).write(&mut out);
+    }
+    out
 }
 
 /// The frame around each message between nodes.

@@ -4,16 +4,14 @@ use kore_model::{
     AbortReason, EventLogId, EventOffset, FinalOutcome, NodeId, Offset, PartitionId, RaftGroupId,
     Receipt, Row, StreamId, StreamPartition, TableId, Term, Timestamp, Version, WriteResult,
 };
-use serde::{Deserialize, Serialize};
 
-use super::Codec;
 use crate::checkpoint::Item;
 use crate::part::ExpectRef;
 use crate::results::PartResult;
 use crate::table::RowRef;
 use crate::{
     Ack, ApplyPosition, Attempt, CommitTime, Decide, DecideResult, Decision, IdLifetime, KeyRef,
-    PartResults, Participant, Priority, RaftGroupCommand, RequestIdPart, SessionId, Vote,
+    PartResults, Participant, Priority, RequestIdPart, SessionId, Vote,
 };
 
 crate::codec_structs! {
@@ -21,7 +19,6 @@ crate::codec_structs! {
     struct CommitTime { 0 }
     struct NodeId { 0 }
     struct Offset { 0 }
-    struct PartResults { 0 }
     struct PartitionId { 0 }
     struct RaftGroupId { 0 }
     struct SessionId { 0 }
@@ -42,7 +39,7 @@ crate::codec_structs! {
     struct Receipt { reads, writes, events }
     struct RequestIdPart { digest, fingerprint, lifetime }
     struct RowRef<'a> { key, version, expires, value }
-    impl[S: Codec<'a>] struct Decide<S> { attempt, priority, sub_batch, votes, participants }
+    struct Decide { attempt, priority, sub_batch, votes, participants }
 }
 
 crate::codec_enums! {
@@ -54,18 +51,9 @@ crate::codec_enums! {
     enum IdLifetime { 0 => Generated { created }, 1 => Chosen { keep }, 4 => FirstSent { first_sent, keep } }
     enum Item<'a> { 0 => Row { 0: table, 1: row }, 1 => Tombstone { 0: table, 1: key } }
     enum PartResult { 1 => Write { 0: written }, 2 => Event { 0: offset } }
-    impl[S: Codec<'a> + Serialize + Deserialize<'a>] enum RaftGroupCommand<S> {
-        0 => Prepare { attempt, priority, sub_batch },
-        1 => Decide { 0: decide },
-        3 => Resolve { attempt, position, decision },
-        4 => Forget { 0: attempts },
-        14 => UncheckedPrepare { attempt, priority, sub_batch },
-        18 => TtlPrepare { attempt, priority, sub_batch, is_checked },
-        19 => TtlResolve { attempt, position, decision, committed },
-    }
     enum Result<PartResults, AbortReason> { 0 => Ok { 0: results } }
     enum Vote { 0 => Yes { position, results } }
     enum WriteResult { 0 => Version { 0: version }, 2 => Added {} }
 }
 
-crate::codec_derived!(Row, &'a str);
+crate::codec_derived!(PartResults, Row, &'a str);

@@ -10,7 +10,7 @@ use super::*;
 use crate::checkpoint::Item;
 use crate::part::ExpectRef;
 use crate::table::RowRef;
-use crate::{Ack, RaftGroupCommand, RequestIdPart, Vote};
+use crate::{Ack, RequestIdPart, Vote};
 
 fn compare<'a, T: Codec<'a> + Debug + Deserialize<'a> + Serialize>(bytes: &'a [u8]) {
     let (mut ours, mut derived) = (Reader(bytes), Reader(bytes));
@@ -30,13 +30,9 @@ proptest! {
     /// Small bytes make valid values of every kind, and the rest make long and malformed numbers.
     #[test]
     fn any_bytes_are_read_and_written_as_the_derived_code_does(
-        variant in 0..18u8,
         rest in prop::collection::vec(prop_oneof![12 => 0..2u8, 3 => 0..5u8, 2 => any::<u8>()], 0..48),
     ) {
-        let bytes = [&[variant], &rest[..]].concat();
         compare::<(ExpectRef, kore_model::Add)>(&rest);
-        compare::<RaftGroupCommand<&[u8]>>(&bytes);
-        compare::<RaftGroupCommand>(&bytes);
         compare::<(Vote, Ack)>(&rest);
         compare::<(RowRef, Duration)>(&rest);
         compare::<Item>(&rest);

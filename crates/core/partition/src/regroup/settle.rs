@@ -26,7 +26,7 @@ pub struct InFlight {
 impl RaftGroupState {
     pub fn into_in_flight(mut self) -> InFlight {
         let mut kept = Self::new(self.id, self.layout, self.request_ids.window());
-        for (_, intent) in self.intents.all.sorted() {
+        for (_, intent) in self.intents.sorted() {
             for (_, part) in intent.sub_batch.open().parts() {
                 if let BatchPart::Write(key, _) = part
                     && let Some(row) = self.row(key)

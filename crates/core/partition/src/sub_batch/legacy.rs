@@ -4,12 +4,11 @@
 //! its number. A conversion keeps the order of the parts, and the locks that the old planner chose, so
 //! an old entry replays as it did.
 
-use bytes::Bytes;
 use kore_model::{EventLogId, Offset, StreamId, StreamPartition, limits};
 use serde::Deserialize;
 
 use super::op::OpHead;
-use super::{SubBatch, SubBatchHeader, SubBatchRef};
+use super::{SubBatch, SubBatchHeader};
 use crate::codec::{Codec, Reader};
 use crate::locks::Lock;
 use crate::part::{BundlePart, EventRef, ExpectRef};
@@ -53,19 +52,6 @@ impl SubBatch {
             parts.push((number, part));
         }
         Some(Self::with_locks(header, parts.into_iter(), locks.into_iter()))
-    }
-}
-
-impl<'a> SubBatchRef<'a> {
-    /// Like [`Self::open`], but it puts a sub-batch of an earlier release into `converted`, and opens that.
-    #[inline(always)]
-    pub fn open_any(
-        bytes: &'a [u8],
-        buffer: &'a Bytes,
-        converted: &'a mut Option<SubBatch>,
-    ) -> Option<Self> {
-        Self::open(bytes, buffer)
-            .or_else(|| Some(converted.insert(SubBatch::from_legacy(bytes)?).open()))
     }
 }
 

@@ -1,0 +1,382 @@
+//! A Raft group's intents, in the order of their positions, with the locks that they hold or wait for.
+//!
+//! The ring is linked through numbered slots. So an intent that lingers keeps only its own slot, a new one
+//! takes the slot that was freed last, which is in the cache, and the oldest is always at hand.
+//! The slots' numbers differ between replicas, and must never affect state or output.
+
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::ops::Index;
+
+use hashbrown::{DefaultHashBuilder, HashTable};
+
+use crate::intent::{Intent, IntentState};
+use crate::locks::{Lock, LockMode, LockTarget, Locks};
+use crate::slab::Slab;
+use crate::{ApplyPosition, Attempt, KeyRef, Vote};
+
+/// The ring never shrinks below this, so that it does not with every round of batches.
+const SPARE_SLOTS: usize = 256;
+/// The link that stands for both ends of the ring. A slot's link has the slot's number plus one.
+const ENDS: u32 = 0;
+
+/// The number of an intent's slot. It lasts until the intent is removed, or its entry has been applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct IntentId(u32);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Intents {
+    slots: Slab<(Attempt, Intent)>,
+    links: Vec<Link>,
+    by_attempt: HashTable<IntentId>,
+    hasher: DefaultHashBuilder,
+    locks: Locks,
+    /// How many are [`IntentState::Queued`]. There are nearly always none, and then releasing a lock
+    /// has nobody to wake.
+    queued: usize,
+    /// The size of the values that they have read.
+    read_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Link {
+    older: u32,
+    newer: u32,
+}
+
+impl Default for Intents {
+    fn default() -> Self {
+        let (slots, by_attempt, hasher, locks) = Default::default();
+        let links = vec![Link::default()];
+        Self { slots, links, by_attempt, hasher, locks, queued: 0, read_bytes: 0 }
+    }
+}
+
+impl Intents {
+    pub fn len(&self) -> usize {
+        self.by_attempt.len()
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.queued > 0
+    }
+
+    pub fn read_bytes(&self) -> usize {
+        self.read_bytes
+    }
+
+    pub fn has_locks(&self) -> bool {
+        !self.locks.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn find(&self, attempt: Attempt) -> Option<IntentId> {
+        let is_match = |id: &IntentId| self.attempt(*id) == attempt;
+        self.by_attempt.find(hash_of(&self.hasher, attempt), is_match).copied()
+    }
+
+    #[inline]
+    pub fn get(&self, attempt: Attempt) -> Option<&Intent> {
+        self.find(attempt).map(|id| &self[id])
+    }
+
+    #[inline(always)]
+    pub fn attempt(&self, id: IntentId) -> Attempt {
+        self.slots[id.slot()].0
+    }
+
+    /// Begins to load the slot that most likely has the attempt's intent. This compares no attempt.
+    #[inline(always)]
+    pub fn prefetch(&self, attempt: Attempt) -> Option<IntentId> {
+        let id = *self.by_attempt.find(hash_of(&self.hasher, attempt), |_| true)?;
+        self.slots.prefetch(id.slot());
+        Some(id)
+    }
+
+    /// The intents in the order of their positions.
+    pub fn iter(&self) -> impl Iterator<Item = (Attempt, &Intent)> {
+        self.ids().map(|id| (self.attempt(id), &self[id]))
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Intent> {
+        self.ids().map(|id| &self[id])
+    }
+
+    /// The caller must not change an intent's position or its state.
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Intent> {
+        self.slots.values_mut().map(|(_, intent)| intent)
+    }
+
+    /// Like [`Self::values_mut`], for one.
+    #[inline(always)]
+    pub fn get_mut(&mut self, id: IntentId) -> &mut Intent {
+        &mut self.slots[id.slot()].1
+    }
+
+    /// The intents in the order of their attempts.
+    pub fn sorted(&self) -> impl Iterator<Item = (Attempt, &Intent)> {
+        let mut all = Vec::from_iter(self.iter());
+        all.sort_unstable_by_key(|(attempt, _)| *attempt);
+        all.into_iter()
+    }
+
+    /// Adds the newest intent, with no lock. Its attempt must have none.
+    #[inline(always)]
+    pub fn push(&mut self, attempt: Attempt, intent: Intent) -> IntentId {
+        self.count(&intent.state);
+        let id = IntentId(self.slots.insert((attempt, intent)) as u32);
+        if self.links.len() == id.link() as usize {
+            self.links.push(Link::default());
+        }
+        self.link_last(id);
+        let rehash = |id: &IntentId| hash_of(&self.hasher, self.slots[id.slot()].0);
+        self.by_attempt.insert_unique(hash_of(&self.hasher, attempt), id, rehash);
+        id
+    }
+
+    /// Removes an intent, whose locks the caller must release.
+    #[inline(always)]
+    pub fn remove(&mut self, id: IntentId) -> Intent {
+        let (attempt, intent) = self.slots.remove(id.slot());
+        let entry = self.by_attempt.find_entry(hash_of(&self.hasher, attempt), |&it| it == id);
+        entry.expect("every intent is in the index").remove();
+        self.unlink(id);
+        self.uncount(&intent.state);
+        intent
+    }
+
+    #[inline(always)]
+    pub fn set_state(&mut self, id: IntentId, state: IntentState) {
+        self.count(&state);
+        let old = std::mem::replace(&mut self.get_mut(id).state, state);
+        self.uncount(&old);
+    }
+
+    /// Gives the intent a position above that of every other.
+    pub fn renew(&mut self, id: IntentId, position: ApplyPosition) {
+        self.get_mut(id).position = position;
+        self.unlink(id);
+        self.link_last(id);
+    }
+
+    /// Puts intents that were loaded in any order into that of their positions.
+    pub fn sort(&mut self) {
+        let mut all = Vec::from_iter(self.ids().map(|id| (self[id].position, id)));
+        all.sort_by_key(|(position, _)| *position);
+        all.into_iter().for_each(|(position, id)| self.renew(id, position));
+    }
+
+    /// Adds the intent to the back of the lock's queue.
+    #[inline(always)]
+    pub fn lock(&mut self, id: IntentId, lock: Lock) {
+        self.locks.enqueue(id, lock);
+    }
+
+    /// Returns whether other locks are left on the target.
+    #[inline(always)]
+    pub fn unlock(&mut self, id: IntentId, lock: Lock) -> bool {
+        self.locks.release(id, lock)
+    }
+
+    #[inline(always)]
+    pub fn is_locked(&self, target: LockTarget) -> bool {
+        self.locks.has(target)
+    }
+
+    pub fn is_free(&self, key: KeyRef) -> bool {
+        !self.has_locks() || !self.is_locked(LockTarget::row(key))
+    }
+
+    /// Those that hold the target or wait for it, in the order of its queue.
+    #[inline]
+    pub fn queue(&self, target: LockTarget) -> impl Iterator<Item = (IntentId, LockMode)> {
+        self.locks.queue(target)
+    }
+
+    /// Like [`Self::queue`], with the intents themselves.
+    #[inline]
+    pub fn holders(&self, target: LockTarget) -> impl Iterator<Item = (&Intent, LockMode)> {
+        self.queue(target).map(|(id, mode)| (&self[id], mode))
+    }
+
+    /// The entries of all queues by their targets, each queue in its order.
+    pub fn lock_entries(&self) -> impl Iterator<Item = (LockTarget, Attempt, LockMode)> {
+        self.locks.sorted_targets().flat_map(move |target| {
+            self.queue(target).map(move |(id, mode)| (target, self.attempt(id), mode))
+        })
+    }
+
+    /// Gives back the memory that a burst took. This may give the intents other slots.
+    #[inline]
+    pub fn shrink(&mut self) {
+        if 16 * self.len() + SPARE_SLOTS < self.slots.capacity() {
+            *self = self.compacted();
+        }
+    }
+
+    #[cold]
+    fn compacted(&self) -> Self {
+        let mut copy = Self::default();
+        self.iter().for_each(|(attempt, intent)| _ = copy.push(attempt, intent.clone()));
+        for (target, attempt, mode) in self.lock_entries() {
+            copy.lock(copy.find(attempt).expect("it has been copied"), Lock { target, mode });
+        }
+        copy
+    }
+
+    fn ids(&self) -> impl Iterator<Item = IntentId> {
+        let newer = |link: u32| self.links[link as usize].newer.checked_sub(1).map(IntentId);
+        std::iter::successors(newer(ENDS), move |id| newer(id.link()))
+    }
+
+    #[inline(always)]
+    fn link_last(&mut self, id: IntentId) {
+        let older = std::mem::replace(&mut self.links[ENDS as usize].older, id.link());
+        self.links[older as usize].newer = id.link();
+        self.links[id.link() as usize] = Link { older, newer: ENDS };
+    }
+
+    #[inline(always)]
+    fn unlink(&mut self, id: IntentId) {
+        let Link { older, newer } = self.links[id.link() as usize];
+        self.links[older as usize].newer = newer;
+        self.links[newer as usize].older = older;
+    }
+
+    #[inline(always)]
+    fn count(&mut self, state: &IntentState) {
+        match state {
+            IntentState::Queued => self.queued += 1,
+            IntentState::Voted(Vote::Yes { results, .. }) => {
+                self.read_bytes += results.read_bytes()
+            }
+            _ => {}
+        }
+    }
+
+    #[inline(always)]
+    fn uncount(&mut self, state: &IntentState) {
+        match state {
+            IntentState::Queued => self.queued -= 1,
+            IntentState::Voted(Vote::Yes { results, .. }) => {
+                self.read_bytes -= results.read_bytes()
+            }
+            _ => {}
+        }
+    }
+}
+
+impl IntentId {
+    #[inline(always)]
+    fn slot(self) -> usize {
+        self.0 as usize
+    }
+
+    #[inline(always)]
+    fn link(self) -> u32 {
+        self.0.wrapping_add(1)
+    }
+}
+
+impl Index<IntentId> for Intents {
+    type Output = Intent;
+
+    #[inline(always)]
+    fn index(&self, id: IntentId) -> &Intent {
+        &self.slots[id.slot()].1
+    }
+}
+
+impl Hash for Intents {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.len().hash(state);
+        self.iter().for_each(|it| it.hash(state));
+        self.lock_entries().for_each(|it| it.hash(state));
+    }
+}
+
+/// Attempts that differ only in their terms are few, so the term is left out.
+#[inline(always)]
+fn hash_of(hasher: &DefaultHashBuilder, attempt: Attempt) -> u64 {
+    let coordinator = u64::from(attempt.home.0) << 48 ^ u64::from(attempt.session.0) << 32;
+    hasher.hash_one(attempt.sequence ^ coordinator)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use kore_model::{RaftGroupId, TableId, Term, Timestamp};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Priority, SessionId, SubBatch};
+
+    fn attempt(sequence: u64) -> Attempt {
+        Attempt { home: RaftGroupId(0), term: Term(1), session: SessionId::HOME, sequence }
+    }
+
+    /// Every three attempts queue for one key.
+    fn lock(sequence: u64) -> Lock {
+        let key = KeyRef { table: TableId(1), bytes: &(sequence / 3).to_le_bytes() };
+        Lock { target: LockTarget::row(key), mode: LockMode::Replace }
+    }
+
+    fn push(ring: &mut Intents, sequence: u64, position: u64) {
+        let intent = Intent {
+            position: ApplyPosition(position),
+            since: Timestamp(0),
+            priority: Priority { arrived: Timestamp(0), first: attempt(sequence) },
+            sub_batch: SubBatch::id_only(None),
+            state: IntentState::Queued,
+            ttl_start: None,
+        };
+        let id = ring.push(attempt(sequence), intent);
+        ring.lock(id, lock(sequence));
+    }
+
+    fn remove(ring: &mut Intents, sequence: u64) -> Option<u64> {
+        let id = ring.find(attempt(sequence))?;
+        ring.unlock(id, lock(sequence));
+        Some(ring.remove(id).position.0)
+    }
+
+    #[test]
+    fn an_intent_that_lingers_keeps_only_its_own_slot() {
+        let mut ring = Intents::default();
+        push(&mut ring, 0, 0);
+        for sequence in 3..10_000 {
+            push(&mut ring, sequence, sequence);
+            remove(&mut ring, sequence);
+        }
+        assert_eq!(ring.slots.capacity(), 2);
+        assert_eq!(Vec::from_iter(ring.iter().map(|it| it.0)), [attempt(0)]);
+    }
+
+    proptest! {
+        #[test]
+        fn a_ring_keeps_the_order_of_its_intents_and_of_their_locks_as_it_grows_and_shrinks(
+            steps in prop::collection::vec((0..9u64, 0..900u64, 1..3usize, any::<bool>()), 0..8),
+        ) {
+            let (mut ring, mut positions, mut last) = (Intents::default(), BTreeMap::new(), 0);
+            for (first, count, step, is_push) in steps {
+                for sequence in (first..first + count).step_by(step) {
+                    if !is_push {
+                        prop_assert_eq!(remove(&mut ring, sequence), positions.remove(&sequence));
+                    } else if ring.get(attempt(sequence)).is_none() {
+                        last += 1;
+                        push(&mut ring, sequence, last);
+                        prop_assert_eq!(positions.insert(sequence, last), None);
+                    }
+                }
+                ring.shrink();
+                prop_assert!(ring.slots.capacity() <= 16 * ring.len() + SPARE_SLOTS);
+                let mut all = Vec::from_iter(positions.keys().copied());
+                all.sort_by_key(|it| positions[it]);
+                prop_assert!(ring.iter().map(|it| it.0.sequence).eq(all.iter().copied()));
+                all.sort_by_key(|&it| lock(it).target);
+                prop_assert!(ring.lock_entries().map(|it| it.1.sequence).eq(all));
+                prop_assert_eq!(ring.queued, positions.len());
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Gathers a committed batch's results from its Raft groups, and puts them in the batch's order.
+//!
+//! Every replica stores the outcome under the request ID, so that is encoded straight from here. Only a
+//! leader builds a [`Receipt`], unless a participant has the ID.
+
+use kore_model::{EventOffset, Receipt, Row, WriteResult};
+
+use crate::PartResults;
+use crate::codec::varint;
+use crate::results::PartResult;
+
+/// Larger buffers than these are freed after their command.
+const RESULTS_MAX: usize = 64;
+
+/// The results so far, each with its number among those of its kind. It is empty between commands,
+/// and keeps its buffers.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReceiptParts {
+    reads: Vec<(u32, Option<Row>)>,
+    writes: Vec<(u32, WriteResult)>,
+    events: Vec<(u32, EventOffset)>,
+    packed: Vec<u8>,
+}
+
+impl ReceiptParts {
+    #[inline(always)]
+    pub fn add_write(&mut self, number: u32, written: WriteResult) {
+        self.writes.push((number, written));
+    }
+
+    #[inline(always)]
+    pub fn add_event(&mut self, number: u32, offset: EventOffset) {
+        self.events.push((number, offset));
+    }
+
+    #[inline]
+    pub fn add(&mut self, results: &PartResults) {
+        results.plain_writes().for_each(|(number, written)| self.add_write(number, written));
+        for &(number, ref result) in results.others() {
+            match result {
+                PartResult::Read(row) => self.reads.push((number, row.as_deref().cloned())),
+                PartResult::Write(written) => self.add_write(number, *written),
+                PartResult::Event(offset) => self.add_event(number, *offset),
+            }
+        }
+    }
+
+    /// Call this once it has each of the batch's results.
+    #[inline]
+    pub fn sort(&mut self) {
+        sort(&mut self.reads);
+        sort(&mut self.writes);
+        sort(&mut self.events);
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        Receipt {
+            reads: values(&self.reads),
+            writes: values(&self.writes),
+            events: values(&self.events),
+        }
+    }
+
+    /// What postcard would make of the [`kore_model::FinalOutcome`] with that receipt.
+    #[inline]
+    pub fn pack(&mut self) -> &[u8] {
+        let out = &mut self.packed;
+        out.push(0);
+        varint::push(self.reads.len() as u64, out);
+        self.reads.iter().for_each(|(_, row)| crate::encode(row, out));
+        varint::push(self.writes.len() as u64, out);
+        for (_, written) in &self.writes {
+            match written {
+                WriteResult::Version(version) => {
+                    out.push(0);
+                    varint::push(version.0, out);
+                }
+                WriteResult::Added => out.push(2),
+                WriteResult::Counter { .. } => crate::encode(written, out),
+            }
+        }
+        varint::push(self.events.len() as u64, out);
+        for (_, EventOffset { partition, offset }) in &self.events {
+            varint::push(partition.0.into(), out);
+            varint::push(offset.0, out);
+        }
+        out
+    }
+
+    /// Takes all that it has, for a batch whose receipt is not complete yet.
+    pub fn take(&mut self) -> PartResults {
+        let mut results = PartResults::default();
+        self.writes.iter().for_each(|&(number, written)| results.push_write(number, written));
+        for (number, row) in self.reads.drain(..) {
+            results.push(number, PartResult::Read(row.map(Box::new)));
+        }
+        self.events.iter().for_each(|&(number, it)| results.push(number, PartResult::Event(it)));
+        self.clear();
+        results
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        let is_large = self.writes.len().max(self.events.len()) > RESULTS_MAX;
+        if is_large || self.reads.capacity() > 0 {
+            *self = Self::default();
+        }
+        self.writes.clear();
+        self.events.clear();
+        self.packed.clear();
+    }
+}
+
+#[inline(always)]
+fn sort<T>(results: &mut [(u32, T)]) {
+    match results {
+        [] | [_] => {}
+        [first, second] if first.0 > second.0 => std::mem::swap(first, second),
+        [_, _] => {}
+        _ => results.sort_unstable_by_key(|(number, _)| *number),
+    }
+}
+
+#[inline(always)]
+fn values<T: Clone>(results: &[(u32, T)]) -> Vec<T> {
+    results.iter().map(|(_, value)| value.clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{FinalOutcome, Offset, StreamPartition, Version};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn any_result() -> impl Strategy<Value = PartResult> {
+        let number = prop_oneof![0..6u64, any::<u64>()];
+        (0..8, number).prop_map(|(kind, number)| {
+            let (version, partition) = (Version(number), StreamPartition(number as u32));
+            let row = Row { value: "paid".into(), version, expires: None };
+            match kind {
+                0 => PartResult::Read((number % 2 == 0).then(|| row.into())),
+                1 => PartResult::Event(EventOffset { partition, offset: Offset(number) }),
+                2 => PartResult::Write(WriteResult::Counter { version, value: number as i64 }),
+                3 => PartResult::Write(WriteResult::Added),
+                _ => PartResult::Write(WriteResult::Version(version)),
+            }
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn results_from_any_groups_make_the_batchs_receipt_and_its_stored_form(
+            all in prop::collection::vec((any_result(), 0..3usize), 0..14),
+        ) {
+            let (mut receipt, mut groups) = (Receipt::default(), <[PartResults; 3]>::default());
+            for (result, group) in all {
+                let Receipt { reads, writes, events } = &mut receipt;
+                let before = [reads.len(), writes.len(), events.len()];
+                let number = match result.clone() {
+                    PartResult::Read(row) => (reads.push(row.map(|it| *it)), before[0]).1,
+                    PartResult::Write(written) => (writes.push(written), before[1]).1,
+                    PartResult::Event(offset) => (events.push(offset), before[2]).1,
+                };
+                groups[group].push(number as u32, result);
+            }
+            let mut parts = ReceiptParts::default();
+            for results in &groups {
+                let sent = postcard::from_bytes(&postcard::to_stdvec(results).unwrap()).unwrap();
+                prop_assert_eq!(results, &sent);
+                parts.add(&sent);
+            }
+            let so_far = parts.take();
+            parts.add(&so_far);
+            parts.sort();
+            prop_assert_eq!(&parts.receipt(), &receipt);
+            prop_assert_eq!(parts.pack(), postcard::to_stdvec(&FinalOutcome::Ok(receipt)).unwrap());
+        }
+    }
+}
