@@ -132,8 +132,7 @@ impl RaftGroup {
     pub fn take_read_index(&mut self, cx: &Context) -> Option<LogIndex> {
         let ReadIndexState { request, open, answers, .. } = &self.read_index;
         let latest = *open.last()?;
-        let acked = self.acked(cx);
-        if !(request.term == self.term() && self.membership().has_quorum(&acked)) {
+        if !(self.is_acked(cx) && request.term == self.term()) {
             return None;
         }
         let round = answers.iter().map(|it| it.round).min_by_key(|it| it.number).unwrap_or(latest);
@@ -144,6 +143,7 @@ impl RaftGroup {
         }) {
             return None;
         }
+        let acked = self.acked(cx);
         let state = &mut self.read_index;
         state.open.retain(|it| it.number > round.number);
         state.answers.retain(|it| it.round.number > round.number);
@@ -162,6 +162,14 @@ impl RaftGroup {
         acked.push(cx.id());
         self.read_index.answers.iter().for_each(|it| acked.push(it.follower));
         acked
+    }
+
+    /// Whether those are a quorum. Mostly they are too few, which needs no look at who they are.
+    #[inline]
+    fn is_acked(&self, cx: &Context) -> bool {
+        let membership = self.membership();
+        self.read_index.answers.len() >= membership.voters.len() / 2
+            && membership.has_quorum(&self.acked(cx))
     }
 
     /// The time that this group's rounds check. The control group's check none.
@@ -243,9 +251,7 @@ impl RaftGroup {
             Some(at) if state.answers[at].round.number < round.number => {
                 self.read_index.answers[at].round = round
             }
-            None if !self.membership().has_quorum(&self.acked(cx)) => {
-                self.read_index.answers.push(Answer { follower, round })
-            }
+            None if !self.is_acked(cx) => self.read_index.answers.push(Answer { follower, round }),
             _ => return,
         }
         if let Some(clocks) = clocks {
