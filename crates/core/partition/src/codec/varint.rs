@@ -26,6 +26,9 @@ pub fn take(bytes: &mut &[u8], bits: u32) -> Option<u64> {
 pub fn push(value: u64, out: &mut Vec<u8>) {
     #[inline(never)]
     fn push_large(value: u64, out: &mut Vec<u8>) {
+        if value < 0x4000 {
+            return out.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]);
+        }
         let start = out.len();
         out.extend_from_slice(&[0; BYTES_MAX]);
         let len = put(value, &mut out[start..]);

@@ -155,11 +155,10 @@ impl Lock {
             LockMode::HeldAdd(delta) => (6, delta),
             LockMode::HeldRead => (7, 0),
         };
-        out.extend_from_slice(&self.target.0.to_le_bytes());
-        if number == 0 {
-            out.push(mode | NO_NUMBER);
-        } else {
-            out.push(mode);
+        let mut packed = [if number == 0 { mode | NO_NUMBER } else { mode }; 9];
+        packed[..8].copy_from_slice(&self.target.0.to_le_bytes());
+        out.extend_from_slice(&packed);
+        if number != 0 {
             out.extend_from_slice(&number.to_le_bytes());
         }
     }
