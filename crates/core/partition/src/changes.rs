@@ -37,6 +37,11 @@ impl PendingChanges {
         self.note(key, version, || ChangeKind::Delete);
     }
 
+    /// What a sweep of the table must call for each row, if anything.
+    pub fn observer_of_expiries(&mut self, table: TableId) -> Option<impl FnMut(RowRef)> {
+        table.change_stream().and(Some(move |row: RowRef| self.expired(table, row)))
+    }
+
     pub fn expired(&mut self, table: TableId, row: RowRef) {
         self.note(KeyRef { table, bytes: row.key }, row.version, || ChangeKind::Expire {
             value: (row.value.len() <= EXPIRED_VALUE_BYTES)

@@ -19,7 +19,6 @@ use crate::output::Outputs;
 use crate::part::ChangeRef;
 use crate::staged::is_being_published;
 use crate::sub_batch::SubBatchRef;
-use crate::table::RowRef;
 use crate::time::{delays_of, has_ended, may_have_expired};
 use crate::{ApplyOutput, BatchPart, KeyRef, RaftGroupState, rare};
 
@@ -41,7 +40,8 @@ impl RaftGroupState {
     /// The tables with rows that a sweep would delete.
     fn tables_due(&self, now: Timestamp) -> impl Iterator<Item = TableId> {
         self.tables.iter().filter(|_| !self.is_fenced()).filter_map(move |(&table, rows)| {
-            let may_go = |row: RowRef| !is_held(table, row, &self.intents);
+            let may_go =
+                |bytes: &[u8], expires| !is_held(KeyRef { table, bytes }, expires, &self.intents);
             rows.can_expire(now, delays_of(table, &self.delays), may_go).then_some(table)
         })
     }
@@ -55,10 +55,10 @@ impl RaftGroupState {
         let share = EXPIRED_MAX.div_ceil(due.len().max(1));
         for table in due {
             let rows = self.tables.get_mut(&table).expect("it has rows that are due");
-            let may_go = |row: RowRef| !is_held(table, row, &self.intents);
-            rows.expire(now, delays_of(table, &self.delays), share, may_go, |row| {
-                self.changes.expired(table, row)
-            });
+            let may_go =
+                |bytes: &[u8], expires| !is_held(KeyRef { table, bytes }, expires, &self.intents);
+            let observe = self.changes.observer_of_expiries(table);
+            rows.expire(now, delays_of(table, &self.delays), share, may_go, observe);
         }
         out.extend(self.has_expired(now).then_some(ApplyOutput::SweepCutShort));
     }
@@ -68,9 +68,9 @@ impl RaftGroupState {
         let (now, mut limit) = (self.time_bounds.earliest, EXPIRED_MAX);
         self.request_ids.expire(now, limit);
         for (&table, rows) in &mut self.tables {
-            let is_free = |row: RowRef| self.intents.is_free(KeyRef { table, bytes: row.key });
-            limit -= rows
-                .expire(now, &self.delays, limit, is_free, |row| self.changes.expired(table, row));
+            let is_free = |bytes: &[u8], _| self.intents.is_free(KeyRef { table, bytes });
+            let observe = self.changes.observer_of_expiries(table);
+            limit -= rows.expire(now, &self.delays, limit, is_free, observe);
         }
     }
 
@@ -107,14 +107,14 @@ impl RaftGroupState {
 }
 
 /// Whether a batch keeps this expired row: one that came in time, or one that depends on the row.
-fn is_held(table: TableId, row: RowRef, intents: &Intents) -> bool {
-    let key = KeyRef { table, bytes: row.key };
+#[inline]
+fn is_held(key: KeyRef, expires: Timestamp, intents: &Intents) -> bool {
     if is_being_published(key, intents) {
         return true;
     }
     !intents.is_free(key)
         && intents.holders(LockTarget::row(key)).any(|(intent, _)| {
-            Some(intent.since) < row.expires
+            intent.since < expires
                 || intent.sub_batch.open().parts().any(|(_, it)| row_observed(&it) == Some(key))
         })
 }
@@ -148,6 +148,7 @@ mod tests {
     use kore_model::{FenceChange, Layout, PromotionId, RaftGroupId, Term, Version};
 
     use super::*;
+    use crate::table::RowRef;
     use crate::{Attempt, Priority, SessionId, SubBatch, SubBatchHeader, Vote};
 
     const EXPIRES: Timestamp = Timestamp(1000);

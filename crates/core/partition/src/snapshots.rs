@@ -121,7 +121,8 @@ impl Snapshot {
             }
         }
         let size_before = before.map(|(_, size)| size);
-        self.sizes.note_change(key.stored(), size_before, row.as_ref().map(|row| row.stored_bytes));
+        let rank = self.sizes.rank_of(key.stored());
+        self.sizes.note_change(rank, size_before, row.as_ref().map(|row| row.stored_bytes));
         self.late_rows.insert(key, row);
     }
 }

@@ -26,24 +26,36 @@ pub(super) struct Expiries {
 
 type Run = VecDeque<ExpiryEntry>;
 
-/// It is packed, to save each row four bytes of padding.
+/// A row's expiry, its key's hash and its partition's rank. It is packed, to save the padding.
 #[derive(Clone, Copy, Debug)]
-#[repr(C, packed(4))]
-struct ExpiryEntry(Expiry, KeyHash);
+#[repr(C, packed(2))]
+pub(super) struct ExpiryEntry(Expiry, KeyHash, u16);
 
 impl ExpiryEntry {
-    fn expiry(&self) -> Expiry {
+    pub fn new(expiry: Expiry, hash: KeyHash, rank: usize) -> Self {
+        Self(expiry, hash, rank.try_into().expect("partitions are limited"))
+    }
+
+    pub fn rank(&self) -> usize {
+        self.2.into()
+    }
+
+    pub fn expiry(&self) -> Expiry {
         self.0
+    }
+
+    pub fn hash(&self) -> KeyHash {
+        self.1
     }
 }
 
 impl Expiries {
-    pub fn insert(&mut self, expiry: Expiry, hash: KeyHash) {
-        let entry = ExpiryEntry(expiry, hash);
+    pub fn insert(&mut self, entry: ExpiryEntry) {
+        let expiry = entry.expiry();
         let Some((key, run)) = self.run_of(expiry) else {
             let (_, first) = self.runs.pop_first().unwrap_or_default();
             self.runs.insert(Expiry::default(), first);
-            return self.insert(expiry, hash);
+            return self.insert(entry);
         };
         let at = run.iter().rposition(|it| it.expiry() < expiry).map_or(0, |before| before + 1);
         if at == run.len() {
@@ -90,19 +102,23 @@ impl Expiries {
         self.last.1.drain(..count);
     }
 
-    pub fn first(&self) -> Option<Expiry> {
-        self.runs.values().next().unwrap_or(&self.last.1).front().map(ExpiryEntry::expiry)
+    pub fn oldest(&self) -> Option<ExpiryEntry> {
+        self.runs.values().next().unwrap_or(&self.last.1).front().copied()
+    }
+
+    /// Like [`Self::due`], up to `most` at a time.
+    pub fn chunks_due(&self, now: Timestamp, most: usize) -> impl Iterator<Item = &[ExpiryEntry]> {
+        let runs = self.runs.values().chain([&self.last.1]);
+        (runs.flat_map(|run| <[_; 2]>::from(run.as_slices())))
+            .flat_map(move |entries| entries.chunks(most))
+            .map(move |chunk| &chunk[..chunk.partition_point(|it| it.expiry().0 <= now)])
+            .take_while(|due| !due.is_empty())
     }
 
     /// The rows that have expired by `now`, oldest first.
-    pub fn due(&self, now: Timestamp) -> impl Iterator<Item = (Expiry, KeyHash)> + Clone {
-        let all = self
-            .runs
-            .values()
-            .chain([&self.last.1])
-            .flatten()
-            .map(|&ExpiryEntry(expiry, hash)| (expiry, hash));
-        all.take_while(move |((time, _), _)| *time <= now)
+    pub fn due(&self, now: Timestamp) -> impl Iterator<Item = &ExpiryEntry> {
+        let all = self.runs.values().chain([&self.last.1]).flatten();
+        all.take_while(move |it| it.expiry().0 <= now)
     }
 
     /// The run that has the expiry or would have it, with its key.
@@ -134,14 +150,16 @@ mod tests {
             for (time, count, spread, is_insert) in steps {
                 for expiry in (0..count).map(|n| (Timestamp(time + n % spread), Version(n))) {
                     if is_insert && set.insert(expiry) {
-                        expiries.insert(expiry, hash);
+                        expiries.insert(ExpiryEntry::new(expiry, hash, 0));
                     } else if !is_insert && set.remove(&expiry) {
                         expiries.remove(expiry);
                     }
                 }
                 let due = set.iter().copied().filter(|it| it.0.0 <= time + 4);
-                prop_assert!(expiries.due(Timestamp(time + 4)).map(|it| it.0).eq(due));
-                prop_assert_eq!(expiries.first(), set.first().copied());
+                prop_assert!(expiries.due(Timestamp(time + 4)).map(|it| it.expiry()).eq(due.clone()));
+                let chunks = expiries.chunks_due(Timestamp(time + 4), 5);
+                prop_assert!(chunks.flatten().map(|it| it.expiry()).eq(due));
+                prop_assert_eq!(expiries.oldest().map(|it| it.expiry()), set.first().copied());
             }
         }
     }

@@ -1,6 +1,7 @@
 //! One table's rows in one Raft group, with a hash index, an expiry index and dirty tracking for
 //! checkpoints. See `journal/memory-layout.md`.
 
+mod expire;
 mod expiries;
 mod key_range;
 mod old_rows;
@@ -16,10 +17,9 @@ use std::hash::{Hash, Hasher};
 
 use arrayvec::ArrayVec;
 use kore_model::{Layout, Row, Timestamp, Version};
-use kore_time::DeletionDelays;
 
-use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
+use self::expiries::{Expiries, ExpiryEntry};
 pub(crate) use self::key_range::{KeyRange, OrderedKey, Sorting};
 use self::old_rows::OldRows;
 pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
@@ -30,7 +30,7 @@ pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
 use crate::DefragmentStep;
 use crate::hash_index::{HashIndex, KeyHash};
-use crate::prefetch::{LOOKUPS_MAX, PREFETCH_MAX};
+use crate::prefetch::LOOKUPS_MAX;
 
 /// The rows of one table on all the partitions of one Raft group.
 #[derive(Clone, Debug)]
@@ -222,85 +222,18 @@ impl Table {
         self.compact();
     }
 
-    /// Deletes all rows with this expiry or an earlier one, as a checkpoint says. It leaves no
-    /// tombstones.
-    pub fn load_expired(&mut self, last: Expiry) {
-        let expired = self
-            .expired(last.0, DeletionDelays::NONE, |_| true)
-            .take_while(|&(expiry, _)| expiry <= last);
-        for (_, entry) in expired.collect::<Vec<_>>() {
-            self.remove(entry);
-        }
-        self.compact();
-    }
-
-    /// Whether the key's row has expired. This needs no lookup unless some row has expired.
-    pub fn is_expired(&self, key: &[u8], now: Timestamp) -> bool {
-        self.expiries.first().is_some_and(|(first, _)| first <= now)
-            && self.get(key).and_then(|row| row.expires).is_some_and(|expires| expires <= now)
-    }
-
-    /// The expiries up to `now`, oldest first. This reads no row.
-    pub fn expiries_through(&self, now: Timestamp) -> impl Iterator<Item = Expiry> {
-        self.expiries.due(now).map(|(expiry, _)| expiry)
-    }
-
-    /// Whether a wanted row is past its expiry, even if its deletion is delayed.
-    pub fn has_expired(&self, now: Timestamp, is_wanted: impl Fn(RowRef) -> bool) -> bool {
-        self.can_expire(now, DeletionDelays::NONE, is_wanted)
-    }
-
-    /// Whether [`Self::expire`] would delete anything.
-    pub fn can_expire(
-        &self,
-        now: Timestamp,
-        delays: &DeletionDelays,
-        may_expire: impl Fn(RowRef) -> bool,
-    ) -> bool {
-        self.expired(now, delays, may_expire).next().is_some()
-    }
-
-    /// Deletes up to `limit` expired rows for which `may_expire` is true, oldest first, and shows
-    /// each to `observe`. Returns how many.
-    pub fn expire(
-        &mut self,
-        now: Timestamp,
-        delays: &DeletionDelays,
-        limit: usize,
-        may_expire: impl Fn(RowRef) -> bool,
-        mut observe: impl FnMut(RowRef),
-    ) -> usize {
-        let goes = |row: RowRef| may_expire(row).then(|| observe(row)).is_some();
-        let expired: Vec<_> = self.expired(now, delays, goes).take(limit).collect();
-        let in_order = expired.iter().zip(self.expiries.due(now));
-        let oldest = in_order.take_while(|(row, due)| row.0 == due.0).count();
-        self.expiries.remove_first(oldest);
-        expired[oldest..].iter().for_each(|&(expiry, _)| self.expiries.remove(expiry));
-        for (nth, &(expiry, entry @ (_, slot_id))) in expired.iter().enumerate() {
-            // Usually the checkpoint has this version of the row, and no row with an earlier expiry
-            // remains. The shared tombstone then covers it.
-            if !self.store.is_dirty(slot_id) && nth < oldest {
-                self.tombstones.expired = Some(expiry);
-            } else {
-                self.leave_tombstone(slot_id);
-            }
-            self.remove_row(entry);
-        }
-        self.compact();
-        expired.len()
-    }
-
     /// Moves the expiry of each row by the milliseconds that `by` gives for its version.
     pub fn move_expiries(&mut self, by: impl Fn(Version) -> i64) {
         if self.expiries_through(Timestamp(u64::MAX)).all(|(_, version)| by(version) == 0) {
             return;
         }
-        let mut expiries: Vec<_> = self.expiries.due(Timestamp(u64::MAX)).collect();
+        let all = self.expiries.due(Timestamp(u64::MAX));
+        let mut expiries = Vec::from_iter(all.map(|it| (it.expiry(), it.hash(), it.rank())));
         // A snapshot's rows would keep their old times, and a copy of them could end early.
         self.old_rows.iter_mut().for_each(|old| old.remove_all_marks());
         // The index is built anew and in order, so that it is a plain queue again.
         self.expiries = Expiries::default();
-        for ((expires, version), hash) in &mut expiries {
+        for ((expires, version), hash, _) in &mut expiries {
             if by(*version) == 0 {
                 continue;
             }
@@ -316,8 +249,10 @@ impl Table {
             }
             self.compact();
         }
-        expiries.sort_unstable_by_key(|&(expiry, _)| expiry);
-        expiries.into_iter().for_each(|(expiry, hash)| self.expiries.insert(expiry, hash));
+        expiries.sort_unstable_by_key(|&(expiry, ..)| expiry);
+        for (expiry, hash, rank) in expiries {
+            self.expiries.insert(ExpiryEntry::new(expiry, hash, rank));
+        }
     }
 
     /// Makes the next checkpoint write every row.
@@ -365,32 +300,6 @@ impl Table {
         self.index.find(hash, |it| self.store.key(it) == key).map(|slot_id| (hash, slot_id))
     }
 
-    fn expired(
-        &self,
-        now: Timestamp,
-        delays: &DeletionDelays,
-        mut may_expire: impl FnMut(RowRef) -> bool,
-    ) -> impl Iterator<Item = (Expiry, IndexEntry)> {
-        let mut due = self
-            .expiries
-            .due(now)
-            .filter(move |&((expires, version), _)| delays.end_of(expires, version) <= now);
-        let prefetched = std::iter::from_fn(move || {
-            let next = ArrayVec::<_, PREFETCH_MAX>::from_iter(due.by_ref().take(PREFETCH_MAX));
-            next.iter().for_each(|&(_, hash)| self.index.prefetch(hash));
-            Self::prefetch_rows(next.iter().map(|&(_, hash)| (self, hash)));
-            Some(next).filter(|it| !it.is_empty())
-        });
-        prefetched.flatten().filter_map(move |(expiry, hash)| {
-            let mut goes = false;
-            let slot_id = self.index.find(hash, |it| {
-                let row = Some(self.store.get(it)).filter(|row| row.expiry() == Some(expiry));
-                row.inspect(|&row| goes = may_expire(row)).is_some()
-            });
-            goes.then_some((expiry, (hash, slot_id.expect("an expiry has a row"))))
-        })
-    }
-
     fn save_old_row(&mut self, key: &[u8]) {
         if let Some(mut old) = self.old_rows.take() {
             old.save(key, self.layout, self.get_with_size(key));
@@ -416,9 +325,13 @@ impl Table {
                 slot_id
             }
         };
-        self.sizes.note_change(row.key, size_before, Some(self.store.size(slot_id)));
-        if let Some(expiry) = row.expiry() {
-            self.expiries.insert(expiry, hash);
+        let size = Some(self.store.size(slot_id));
+        if size != size_before || row.expires.is_some() {
+            let rank = self.layout.rank_of_stored_key(row.key);
+            self.sizes.note_change(rank, size_before, size);
+            if let Some(expiry) = row.expiry() {
+                self.expiries.insert(ExpiryEntry::new(expiry, hash, rank));
+            }
         }
         if let Some(order) = &mut self.order {
             order.insert(row.key);
@@ -435,14 +348,16 @@ impl Table {
     }
 
     fn remove(&mut self, entry @ (_, slot_id): IndexEntry) {
-        if let Some(expiry) = self.store.get(slot_id).expiry() {
+        let row = self.store.get(slot_id);
+        if let Some(expiry) = row.expiry() {
             self.expiries.remove(expiry);
         }
-        self.remove_row(entry);
+        self.remove_row(entry, self.layout.rank_of_stored_key(row.key));
     }
 
     /// Removes a row that is not in the index of expiries.
-    fn remove_row(&mut self, (hash, slot_id): IndexEntry) {
+    #[inline]
+    fn remove_row(&mut self, (hash, slot_id): IndexEntry, rank: usize) {
         if let Some(old) = &mut self.old_rows {
             let row = self.store.get(slot_id);
             old.save(row.key, self.layout, Some((row, self.store.size(slot_id))));
@@ -451,7 +366,7 @@ impl Table {
         if let Some(order) = &mut self.order {
             order.remove(self.store.key(slot_id));
         }
-        self.sizes.note_change(self.store.key(slot_id), Some(self.store.size(slot_id)), None);
+        self.sizes.note_change(rank, Some(self.store.size(slot_id)), None);
         self.store.remove(slot_id);
     }
 

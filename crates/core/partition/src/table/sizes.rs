@@ -19,12 +19,15 @@ impl PartitionSizes {
         self.by_rank[self.layout.rank(partition)]
     }
 
-    /// Notes the size of the key's row before a change and after it. `None` stands for no row.
-    pub fn note_change(&mut self, key: &[u8], before: Option<usize>, after: Option<usize>) {
-        if before != after {
-            let (rows, bytes) = &mut self.by_rank[self.layout.rank_of_stored_key(key)];
-            *rows = *rows + usize::from(after.is_some()) - usize::from(before.is_some());
-            *bytes = *bytes + after.unwrap_or(0) - before.unwrap_or(0);
-        }
+    pub fn rank_of(&self, stored_key: &[u8]) -> usize {
+        self.layout.rank_of_stored_key(stored_key)
+    }
+
+    /// Notes the size of a row before a change and after it. `None` stands for no row.
+    #[inline]
+    pub fn note_change(&mut self, rank: usize, before: Option<usize>, after: Option<usize>) {
+        let (rows, bytes) = &mut self.by_rank[rank];
+        *rows = *rows + usize::from(after.is_some()) - usize::from(before.is_some());
+        *bytes = *bytes + after.unwrap_or(0) - before.unwrap_or(0);
     }
 }

@@ -102,6 +102,13 @@ impl RowStore {
         self.pages[page].prefetch(slot);
     }
 
+    /// Prefetches only the start of the row.
+    #[inline]
+    pub fn prefetch_key(&self, slot_id: SlotId) {
+        let (page, slot) = slot_id.split();
+        crate::prefetch::prefetch_bytes(self.pages[page].slot(slot).as_ptr(), 48);
+    }
+
     #[inline]
     pub fn key(&self, slot_id: SlotId) -> &[u8] {
         let (page, slot) = slot_id.split();

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use kore_model::{Layout, Version};
+use kore_time::DeletionDelays;
 use proptest::prelude::*;
 
 use super::*;
+
+const UNSEEN: Option<fn(RowRef)> = None;
 
 type Rows = BTreeMap<Vec<u8>, Row>;
 
@@ -64,7 +67,7 @@ fn a_checkpoint_keeps_a_locked_row_though_a_later_one_has_expired() {
     }
     save(&mut table, &mut loaded);
     assert_eq!(
-        table.expire(Timestamp(3), DeletionDelays::NONE, 2, |row| row.key != b"locked", |_| {}),
+        table.expire(Timestamp(3), DeletionDelays::NONE, 2, |key, _| key != b"locked", UNSEEN),
         1
     );
     save(&mut table, &mut loaded);
@@ -97,7 +100,7 @@ proptest! {
                         .collect();
                     due.sort();
                     prop_assert_eq!(table.has_expired(now, |row| may_expire(row.key)), !due.is_empty());
-                    prop_assert_eq!(table.expire(now, DeletionDelays::NONE, limit, |row| may_expire(row.key), |_| {}), due.len().min(limit));
+                    prop_assert_eq!(table.expire(now, DeletionDelays::NONE, limit, |key, _| may_expire(key), UNSEEN), due.len().min(limit));
                     for (.., key) in due.iter().take(limit) { map.remove(key); }
                 }
                 Step::Save { mut limit } => table.save(|change| {
@@ -136,7 +139,7 @@ proptest! {
                     table.put(RowRef { key: &key, version, expires, value: &vec![0; len] });
                 },
                 Step::Delete => keys.for_each(|key| _ = table.delete(&key)),
-                Step::Expire { limit } => _ = table.expire(now, DeletionDelays::NONE, limit, |_| true, |_| {}),
+                Step::Expire { limit } => _ = table.expire(now, DeletionDelays::NONE, limit, |_, _| true, UNSEEN),
                 Step::Save { limit } => _ = table.build_order(Sorting::ByPartition, prefix, limit / 4),
                 Step::MarkAllDirty => _ = table.release_order(count.into()),
             }
@@ -150,4 +153,22 @@ proptest! {
             prop_assert!(indexed.eq(wanted));
         }
     }
+}
+
+/// About ten pairs of a row that goes and one that stays have the same 32 bits of hash.
+#[test]
+fn a_sweep_tells_apart_rows_whose_keys_have_the_same_hash() {
+    let (mut table, count) = (Table::new(Layout::new(8, Some(2))), 400_000_u64);
+    for nth in 0..count {
+        let (key, expires) = (
+            &xxhash_rust::xxh3::xxh3_128(&nth.to_le_bytes()).to_le_bytes(),
+            Some(Timestamp(nth / (count / 2))),
+        );
+        table.put(RowRef { key, version: Version(nth), expires, value: b"" });
+    }
+    table.expire(Timestamp(0), DeletionDelays::NONE, usize::MAX, |_, _| true, UNSEEN);
+    assert_eq!(table.len() as u64, count / 2);
+    assert!(table.index.values().all(|it| table.store.get(it).expires == Some(Timestamp(1))));
+    table.expire(Timestamp(1), DeletionDelays::NONE, usize::MAX, |_, _| true, UNSEEN);
+    assert!((0..8).all(|it| table.sizes().of(kore_model::PartitionId(it)) == (0, 0)));
 }
