@@ -1,74 +1,131 @@
-//! Measures the event store on a real disk, with the events of the order benchmark.
+//! Puts one node's events of the main job through the store on a real disk, and prints what each costs
+//! in CPU time and at the device. See `journal/event-costs.md`.
 //!
-//! `cargo run --release -p kore-storage --example event_costs -- PARTITIONS EVENTS_PER_APPEND`
+//! `cargo run --release -p kore-storage --example event_costs -- SECONDS KEPT_MIB`
+//!
+//! Time is simulated, so the counts repeat. They are those of the whole device of `TMPDIR`.
 
 use std::hint::black_box;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use kore_model::{Event, Offset, PartitionId, StreamId, Timestamp};
+use bytes::Bytes;
+use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
 use kore_storage::{EventStore, EventStoreConfig, RealDisk};
+use rand::{Rng, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
 
-const EVENTS: u32 = 2_000_000;
+const EVENTS_PER_MILLISECOND: usize = 160;
+const PARTITIONS: usize = 512;
+const GROUPS: u64 = 48;
+/// Each group is checkpointed about this often, which syncs its events.
+const CHECKPOINT_MILLISECONDS: u64 = 27 * GROUPS;
+const STORED_EVENT_BYTES: u64 = 350;
 const STREAM: StreamId = StreamId(0);
 
+#[global_allocator]
+static ALLOCATOR: kore_heap::Allocator = kore_heap::Allocator;
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let numbers = std::env::args().skip(1).map(|argument| argument.parse::<u32>());
-    let [partitions, per_append] = numbers.collect::<Result<Vec<_>, _>>()?[..] else {
-        return Err("give the number of partitions, and of events in each append".into());
+    let numbers = std::env::args().skip(1).map(|argument| argument.parse::<u64>());
+    let [seconds, kept_mib] = numbers.collect::<Result<Vec<_>, _>>()?[..] else {
+        return Err("give the seconds to simulate, and the MiB that a partition keeps".into());
     };
     let root = tempfile::tempdir()?;
     let disk = Arc::new(RealDisk::open(root.path())?);
-    let store = EventStore::open(disk.clone(), EventStoreConfig::default())?;
-    let events = vec![Event::new("merchant-12345", vec![7; 300]); per_append as usize];
+    let store = EventStore::open(disk, EventStoreConfig::default())?;
+    let retention = Retention { bytes: Some(kept_mib << 20), ..Retention::default() };
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let mut noise = vec![0; 1 << 20];
+    rng.fill(&mut noise[..]);
+    let (noise, mut other_work) = (Bytes::from(noise), vec![0_u8; 2 << 20]);
 
-    let [mut append, mut tail, mut flush, mut read, mut decode] = [Duration::ZERO; 5];
-    let (mut ends, mut peak_bytes) = (vec![Offset(0); partitions as usize], 0);
-    for round in 0..u64::from(EVENTS / per_append / partitions) {
-        timed(&mut append, || {
-            let mut all = (0..).map(PartitionId).zip(&ends);
-            all.try_for_each(|(at, &end)| store.append(STREAM, at, end, Timestamp(round), &events))
+    let (mut ends, mut read_to) = ([Offset(0); PARTITIONS], [Offset(0); PARTITIONS]);
+    let (mut times, mut before) = ([Duration::ZERO; 5], None);
+    for now in 0..2000 * seconds {
+        if now == 1000 * seconds {
+            (times, before) = (Default::default(), device_counts(root.path()));
+        }
+        let [append, tail, flush, sync, delete] = &mut times;
+        // A worker's other work leaves nothing of the store in the core's own caches.
+        other_work.iter_mut().step_by(64).for_each(|it| *it = black_box(it.wrapping_add(1)));
+        let mut published = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for _ in 0..EVENTS_PER_MILLISECOND {
+            let is_hot = rng.random_bool(0.3);
+            let merchant = if is_hot { 0 } else { 100_000_f64.powf(rng.random()) as usize };
+            let at = rng.random_range(0..noise.len() - 300);
+            let value = Bytes::copy_from_slice(&noise[at..at + 300]);
+            let event = Event::new(format!("merchant-{merchant}"), value);
+            published.entry(merchant * 197 % PARTITIONS).or_default().push(event);
+        }
+        timed(append, || {
+            published.iter().try_for_each(|(&nth, events)| {
+                let first = ends[nth];
+                ends[nth].0 += events.len() as u64;
+                store.append(STREAM, PartitionId(nth as u32), first, Timestamp(now), events)
+            })
         })?;
-        timed(&mut tail, || {
-            for (at, end) in (0..).map(PartitionId).zip(&mut ends) {
-                let found = store.read_from_memory(STREAM, at, *end, 1 << 20);
-                *end = found.and_then(Result::ok).expect("just added").next;
+        // The node leads a third of the partitions, and wakes their readers every 12 ms.
+        timed(tail, || {
+            for nth in (0..PARTITIONS).step_by(3).filter(|_| now % 12 == 0) {
+                if read_to[nth] < ends[nth] {
+                    let at = PartitionId(nth as u32);
+                    let found = store.read_from_memory(STREAM, at, read_to[nth], 1 << 20);
+                    read_to[nth] = found.and_then(Result::ok).expect("it is new").next;
+                }
             }
         });
-        peak_bytes = store.held_bytes().max(peak_bytes);
-        timed(&mut flush, || store.flush_if_due())?;
-    }
-    let [mut sync, mut open] = [Duration::ZERO; 2];
-    timed(&mut sync, || (0..partitions).try_for_each(|at| store.sync(STREAM, PartitionId(at))))?;
-    let store = timed(&mut open, || EventStore::open(disk, EventStoreConfig::default()))?;
-    let mut bytes = 0;
-    for (at, &end) in (0..).map(PartitionId).zip(&ends) {
-        let mut from = Offset(0);
-        while from < end {
-            let fetched = timed(&mut read, || store.read(STREAM, at, from, 1 << 20))?;
-            let fetched = fetched.expect("all is kept");
-            bytes += fetched.record_batches.iter().map(|batch| batch.len()).sum::<usize>();
-            let records = fetched.record_batches.into_iter().flat_map(kore_records::decode);
-            timed(&mut decode, || records.for_each(|record| drop(black_box(record))));
-            from = fetched.next;
+        if now % 20 == 0 {
+            timed(flush, || store.flush_if_due())?;
+        }
+        if now % (CHECKPOINT_MILLISECONDS / GROUPS) == 0 {
+            let group = now / (CHECKPOINT_MILLISECONDS / GROUPS) % GROUPS;
+            let partitions = (group as u32..PARTITIONS as u32).step_by(GROUPS as usize);
+            timed(sync, || partitions.map(PartitionId).try_for_each(|it| store.sync(STREAM, it)))?;
+        }
+        if now % 500 == 0 {
+            for (at, end) in (0..).map(PartitionId).zip(ends) {
+                let start = end.0.saturating_sub((kept_mib << 20) / STORED_EVENT_BYTES);
+                store.delete_before(STREAM, at, Offset(start));
+            }
+            timed(delete, || store.follow_retention(|_| Some(retention)))?;
         }
     }
 
-    let total = ends.iter().map(|end| end.0 as u32).sum::<u32>();
-    let [append, tail, flush, read, decode] =
-        [append, tail, flush, read, decode].map(|t| t / total);
+    let events = (seconds * 1000) as usize * EVENTS_PER_MILLISECOND;
+    let [append, tail, flush, sync, delete] = times.map(|it| it.as_nanos() / events as u128);
+    let all = append + tail + flush + sync + delete;
     println!(
-        "per event: {} bytes, append {append:?}, tail {tail:?}, flush {flush:?}, read {read:?}, \
-         decode {decode:?}; peak {} MiB; in all: sync {sync:?}, open {open:?}",
-        bytes / total as usize,
-        peak_bytes >> 20
+        "ns an event: append {append}, tail {tail}, flush {flush}, sync {sync}, \
+         retention {delete}, all {all}"
     );
+    if let Some((before, after)) = before.zip(device_counts(root.path())) {
+        let [writes, written, freed, flushes] = [4, 6, 13, 15].map(|at| after[at] - before[at]);
+        let [written, freed] = [written, freed].map(|sectors| 512 * sectors / events as u64);
+        let [reads, writes, flushes] = [after[0] - before[0], writes, flushes].map(|n| n / seconds);
+        println!(
+            "bytes an event: written {written}, freed {freed}; \
+             a second: {reads} reads, {writes} writes, {flushes} flushes"
+        );
+    }
     Ok(())
 }
 
+/// The kernel's statistics of the block device that has `path`, if there is one.
+fn device_counts(path: &Path) -> Option<Vec<u64>> {
+    let device = path.metadata().ok()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let counts = std::fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat")).ok()?;
+    counts.split_whitespace().map(|it| it.parse().ok()).collect()
+}
+
+/// Adds the CPU time of `work` to `total`, the kernel's included.
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let started = Instant::now();
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let started = now();
     let result = work();
-    *total += started.elapsed();
+    *total += now() - started;
     result
 }
