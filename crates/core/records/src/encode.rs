@@ -75,16 +75,18 @@ fn put_batch<'a>(
     let (start, mut count, mut max_timestamp) = (out.len(), 0, Timestamp(0));
     out.put_bytes(0, RecordBatch::HEADER_BYTES);
     for (delta, event) in events {
-        varint::put(record_len(delta, time, event) as i64, out);
-        out.put_u8(0); // No attributes.
-        varint::put(time_delta(time, event), out);
-        varint::put(delta, out);
-        put_field(event.key.as_deref(), out);
-        put_field(event.value.as_deref(), out);
-        varint::put(event.headers.len() as i64, out);
+        let (at, len) = (out.len(), record_len(delta, time, event));
+        out.put_bytes(0, with_length(len));
+        // The first byte of a record has its attributes, of which there are none.
+        let mut rest = &mut varint::put(len as i64, &mut out[at..])[1..];
+        rest = varint::put(time_delta(time, event), rest);
+        rest = varint::put(delta, rest);
+        rest = put_field(event.key.as_deref(), rest);
+        rest = put_field(event.value.as_deref(), rest);
+        rest = varint::put(event.headers.len() as i64, rest);
         for header in &event.headers {
-            put_field(Some(header.name.as_bytes()), out);
-            put_field(header.value.as_deref(), out);
+            rest = put_field(Some(header.name.as_bytes()), rest);
+            rest = put_field(header.value.as_deref(), rest);
         }
         (count, max_timestamp) = (count + 1, max_timestamp.max(event.created.unwrap_or(time)));
     }
@@ -115,10 +117,12 @@ pub fn encoded_len(time: Timestamp, events: &[Event]) -> usize {
 
 /// Returns the event's timestamp relative to the header's. The header holds the commit time, which
 /// only rises, so searches by time and retention can use it.
+#[inline]
 fn time_delta(committed: Timestamp, event: &Event) -> i64 {
     event.created.map_or(0, |created| created.0.wrapping_sub(committed.0) as i64)
 }
 
+#[inline]
 fn record_len(delta: i64, time: Timestamp, event: &Event) -> usize {
     let headers = event.headers.iter();
     1 + varint::len(time_delta(time, event))
@@ -129,16 +133,21 @@ fn record_len(delta: i64, time: Timestamp, event: &Event) -> usize {
         + headers.map(|h| with_length(h.name.len()) + field_len(h.value.as_deref())).sum::<usize>()
 }
 
+#[inline]
 fn field_len(field: Option<&[u8]>) -> usize {
     with_length(field.map_or(0, <[u8]>::len))
 }
 
+#[inline]
 fn with_length(len: usize) -> usize {
     varint::len(len as i64) + len
 }
 
-/// A length of -1 stands for an absent field.
-fn put_field(field: Option<&[u8]>, out: &mut impl BufMut) {
-    varint::put(field.map_or(-1, |bytes| bytes.len() as i64), out);
-    out.put_slice(field.unwrap_or_default());
+/// A length of -1 stands for an absent field. Returns the rest of `out`.
+#[inline]
+fn put_field<'a>(field: Option<&[u8]>, out: &'a mut [u8]) -> &'a mut [u8] {
+    let Some(field) = field else { return varint::put(-1, out) };
+    let (room, rest) = varint::put(field.len() as i64, out).split_at_mut(field.len());
+    room.copy_from_slice(field);
+    rest
 }

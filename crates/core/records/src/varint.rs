@@ -1,22 +1,25 @@
 //! Kafka's signed varints: zigzag encoding, then seven bits in each byte, low bits first.
 
-use bytes::BufMut;
-
+#[inline]
 fn zigzag(number: i64) -> u64 {
     ((number << 1) ^ (number >> 63)) as u64
 }
 
+#[inline]
 pub fn len(number: i64) -> usize {
     (zigzag(number) | 1).ilog2() as usize / 7 + 1
 }
 
-pub fn put(number: i64, out: &mut impl BufMut) {
-    let mut rest = zigzag(number);
+/// Writes one varint at the start of `out`, and returns the rest of `out`.
+#[inline]
+pub fn put(number: i64, out: &mut [u8]) -> &mut [u8] {
+    let (mut rest, mut at) = (zigzag(number), 0);
     while rest >= 0x80 {
-        out.put_u8(rest as u8 | 0x80);
-        rest >>= 7;
+        out[at] = rest as u8 | 0x80;
+        (rest, at) = (rest >> 7, at + 1);
     }
-    out.put_u8(rest as u8);
+    out[at] = rest as u8;
+    &mut out[at + 1..]
 }
 
 /// Reads one varint. Returns `None` if it does not end within `bytes`, or within ten bytes.

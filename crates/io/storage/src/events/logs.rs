@@ -12,19 +12,33 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use kore_model::{PartitionId, StreamId};
 use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
 
 use super::file_name::PartitionLogId;
 use super::partition_log::PartitionLog;
 
 type Logs = BTreeMap<PartitionLogId, Arc<PartitionLog>>;
 
-/// The partition logs, in the order of their streams.
-#[derive(Debug, Default)]
+/// Enough that each partition of a stream usually has one to itself.
+const BUCKETS: u32 = 1024;
+
+/// The partition logs.
+#[derive(Debug)]
 pub struct LogTable {
+    /// In the order of their streams, for walks. Whoever changes a bucket holds this lock.
     logs: RwLock<Logs>,
+    /// The same logs by hash, so that shards and readers share no lock when they look one up.
+    buckets: Box<[Bucket]>,
     /// How many logs the walks have returned.
     visits: AtomicU64,
 }
+
+/// Some of the logs, sorted. Up to three lie in the lock's own cache line.
+#[derive(Debug, Default)]
+#[repr(align(64))]
+struct Bucket(RwLock<SmallVec<[Entry; 3]>>);
+
+type Entry = (PartitionLogId, Arc<PartitionLog>);
 
 /// The logs whose flags are raised.
 #[derive(Debug, Default)]
@@ -39,17 +53,27 @@ pub struct ChangedLogs {
 pub struct ChangeFlag(PartitionLogId, Arc<ChangedLogs>);
 
 impl LogTable {
-    pub fn new(logs: Logs) -> Self {
-        Self { logs: logs.into(), visits: 0.into() }
+    pub fn new(logs: Vec<PartitionLog>) -> Self {
+        let buckets = (0..BUCKETS).map(|_| Bucket::default()).collect();
+        let table = Self { logs: RwLock::default(), buckets, visits: 0.into() };
+        logs.into_iter().for_each(|log| _ = table.insert_unless_present(log));
+        table
     }
 
     pub fn get(&self, id: PartitionLogId) -> Option<Arc<PartitionLog>> {
-        self.logs.read().get(&id).cloned()
+        let bucket = self.bucket(id).read();
+        let nth = bucket.binary_search_by_key(&id, |it| it.0).ok()?;
+        Some(bucket[nth].1.clone())
     }
 
     /// Returns the log that the table then has under this one's ID.
     pub fn insert_unless_present(&self, log: PartitionLog) -> Arc<PartitionLog> {
-        self.logs.write().entry(log.id).or_insert(log.into()).clone()
+        let (id, mut logs) = (log.id, self.logs.write());
+        let (log, mut bucket) = (logs.entry(id).or_insert(log.into()), self.bucket(id).write());
+        if let Err(nth) = bucket.binary_search_by_key(&id, |it| it.0) {
+            bucket.insert(nth, (id, log.clone()));
+        }
+        log.clone()
     }
 
     /// `with_lock` runs before any other thread can see that the log is gone.
@@ -58,7 +82,8 @@ impl LogTable {
         id: PartitionLogId,
         with_lock: impl FnOnce(),
     ) -> Option<Arc<PartitionLog>> {
-        let mut logs = self.logs.write();
+        let (mut logs, mut bucket) = (self.logs.write(), self.bucket(id).write());
+        bucket.retain(|it| it.0 != id);
         logs.remove(&id).inspect(|_| with_lock())
     }
 
@@ -96,6 +121,11 @@ impl LogTable {
                 }
             }
         }
+    }
+
+    fn bucket(&self, id: PartitionLogId) -> &RwLock<SmallVec<[Entry; 3]>> {
+        let hash = id.stream.0.wrapping_mul(631).wrapping_add(id.partition.0);
+        &self.buckets[(hash % BUCKETS) as usize].0
     }
 
     /// The lock is free between two streams, so that no walk keeps a worker waiting.

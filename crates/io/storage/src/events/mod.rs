@@ -168,8 +168,7 @@ impl EventStore {
         for name in names {
             files.entry(name.file_id().log_id).or_default().push(name);
         }
-        let open =
-            |(id, names)| Ok((id, PartitionLog::open(id, names, &directory, &usage)?.into()));
+        let open = |(id, names)| PartitionLog::open(id, names, &directory, &usage);
         let logs = LogTable::new(files.into_iter().map(open).collect::<Result<_>>()?);
         let store = Self {
             directory,

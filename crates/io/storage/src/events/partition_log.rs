@@ -4,7 +4,7 @@
 //!   stored, or lacking. A read never mistakes one state for another. What is lacking, and is not
 //!   [in the tier](super::tiered), is a *hole*.
 //! - Appending and tailing take no lock that is held across a disk operation.
-//! - Locks are taken in the order of their fields.
+//! - Locks are taken in the order of their fields, but `tail` comes after `segment_list`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,7 +30,12 @@ use crate::{Error, Result};
 /// The stored events of one stream partition, like the log of one Kafka partition. Its maintenance
 /// is in [`super::maintenance`].
 #[derive(Debug)]
+#[repr(C)]
 pub struct PartitionLog {
+    /// An append touches nothing else, so this comes first, in the cache lines of the `Arc`'s counts.
+    pub tail: Mutex<MemoryTail>,
+    /// The log start offset. Earlier events have been dropped. It only rises, within one history.
+    start_offset: AtomicU64,
     pub id: PartitionLogId,
     pub directory: Arc<EventDirectory>,
     pub flag: ChangeFlag,
@@ -44,9 +49,6 @@ pub struct PartitionLog {
     /// number during a truncation. A hole that was found at a lower count is void.
     pub truncated_at: Mutex<u64>,
     pub segment_list: Mutex<SegmentList>,
-    pub tail: Mutex<MemoryTail>,
-    /// The log start offset. Earlier events have been dropped. It only rises, within one history.
-    start_offset: AtomicU64,
     /// How many events of holes were given up since the start offset was saved. A restart makes them a
     /// hole again, and only a peer can then say that they were deleted.
     pub unsaved_skips: Mutex<u64>,
@@ -190,8 +192,10 @@ impl PartitionLog {
         count: u64,
         push: impl FnOnce(&mut MemoryTail),
     ) -> Result<()> {
-        let old_end = self.end();
+        let mut tail = self.tail.lock();
+        let old_end = tail.end;
         if first < old_end {
+            drop(tail);
             let (stored_time, purged_to) = {
                 let segment_list = self.segment_list.lock();
                 let stored = segment_list.containing(first);
@@ -206,8 +210,10 @@ impl PartitionLog {
                 None if end <= self.start_offset() || first < purged_to => return Ok(()),
                 None => {}
             }
+            tail = self.tail.lock();
         }
-        push(&mut self.tail.lock());
+        push(&mut tail);
+        drop(tail);
         if first > old_end {
             self.flag.raise();
         }

@@ -24,6 +24,7 @@ use super::streams::CountedBytes;
 /// A new block's size is the tail's size divided by this, so a quiet log wastes little memory.
 const BLOCKS_PER_TAIL: usize = 4;
 pub const BLOCK_BYTES_MAX: usize = 32 << 10;
+const PREFETCHED_BYTES_MAX: usize = 1 << 10;
 
 /// The memory that all tails take.
 #[derive(Debug, Default)]
@@ -32,8 +33,9 @@ pub struct TailMemory {
     pub unwritten: AtomicUsize,
 }
 
-/// The record batches of one partition log that are in memory.
+/// The record batches of one partition log that are in memory. What an append touches comes first.
 #[derive(Debug)]
+#[repr(C)]
 pub struct MemoryTail {
     /// The log end offset, which may be past the last event in memory.
     pub end: Offset,
@@ -69,6 +71,9 @@ impl MemoryTail {
     pub fn push(&mut self, first: Offset, time: Timestamp, events: &[Event]) {
         let len = kore_records::encoded_len(time, events);
         kore_records::encode(first, time, events, self.room_for(first, events.len() as u64, len));
+        // A block is new memory, which the next append would otherwise wait for.
+        let room = self.block.spare_capacity_mut();
+        kore_model::prefetch(&room[..room.len().min(len).min(PREFETCHED_BYTES_MAX)]);
     }
 
     /// A packed record batch gets a set of its own, so that a reader need not search for it.
