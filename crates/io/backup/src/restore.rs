@@ -173,7 +173,7 @@ impl<'a> Restore<'a> {
             Vec::from_iter(state.checkpoint_slice(usize::MAX).blocks.into_iter().map(Bytes::from));
         for (_, checkpoints, events) in self.holders(state.id()) {
             checkpoints.save(state.id(), false, &end, true)?;
-            state.next_offsets().keys().try_for_each(|it| events.sync(it.stream, it.partition))?;
+            events.sync_all(state.next_offsets().keys())?;
         }
         self.written.lock().expect("none panics").insert(state.id(), (state.term(), state.time()));
         Ok(())

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_model::{Event, EventLogId, Offset, PartitionId, Retention, StreamId, Timestamp};
 use kore_storage::{EventStore, EventStoreConfig, RealDisk};
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -83,7 +83,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         if now % (CHECKPOINT_MILLISECONDS / GROUPS) == 0 {
             let group = now / (CHECKPOINT_MILLISECONDS / GROUPS) % GROUPS;
             let partitions = (group as u32..PARTITIONS as u32).step_by(GROUPS as usize);
-            timed(sync, || partitions.map(PartitionId).try_for_each(|it| store.sync(STREAM, it)))?;
+            let log = |it| EventLogId { stream: STREAM, partition: PartitionId(it) };
+            timed(sync, || store.sync_all(&Vec::from_iter(partitions.map(log))))?;
         }
         if now % 500 == 0 {
             for (at, end) in (0..).map(PartitionId).zip(ends) {

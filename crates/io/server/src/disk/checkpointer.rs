@@ -217,7 +217,7 @@ fn save(
 ) -> Result<(), Error> {
     if let Some(ends) = end_offsets {
         // A complete checkpoint lets the log be trimmed, so its events must be on disk first.
-        let synced = ends.keys().try_for_each(|log| node.events.sync(log.stream, log.partition));
+        let synced = node.events.sync_all(ends.keys());
         if is_disk_full_or_halt(synced.and_then(|()| save_map(node))) {
             return Err(Error::Full);
         }

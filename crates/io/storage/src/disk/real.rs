@@ -20,7 +20,7 @@ use crate::{Error, FileOwner, Result};
 
 const LOCK: &str = "lock";
 /// The smallest unit that the page cache writes to the device.
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 /// A file system may tell the device of freed blocks at once, and the device may do nothing else
 /// meanwhile. This much takes it about as long as one paced write.
 const FREED_AT_ONCE_BYTES: u64 = 1 << 20;

@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+use super::real::PAGE_BYTES;
 use crate::{Error, Result};
 
 /// A larger write is split into ranges of this size.
@@ -69,18 +70,21 @@ impl Writeback {
         &self,
         file: &Arc<File>,
         path: &Arc<str>,
-        offset: u64,
-        bytes: &[u8],
+        mut offset: u64,
+        mut rest: &[u8],
     ) -> Result<()> {
-        for (offset, bytes) in (offset..).step_by(RANGE_BYTES).zip(bytes.chunks(RANGE_BYTES)) {
+        while !rest.is_empty() {
+            // A page that two ranges shared would go to the device twice.
+            let len = rest.len().min(RANGE_BYTES - offset as usize % PAGE_BYTES);
+            let bytes = rest.split_off(..len).expect("it is no longer than the rest");
             // This only fills the page cache, so a device error here comes from reading the rest of
             // a page.
             file.write_all_at(bytes, offset)
                 .map_err(|cause| Error::reading(path, offset, cause))?;
-            let range =
-                DirtyRange { file: file.clone(), path: path.clone(), offset, len: bytes.len() };
+            let range = DirtyRange { file: file.clone(), path: path.clone(), offset, len };
             let width = if self.is_wide() { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
             self.window.lock().submit(range, width)?;
+            offset += len as u64;
         }
         Ok(())
     }

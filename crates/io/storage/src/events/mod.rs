@@ -1,10 +1,7 @@
 //! The event store: committed events, kept as Kafka record batches for consumers to read.
 //!
-//! - An append only encodes the events into memory. An *event flush* later writes the new events of
-//!   a partition log, and evicts those that its previous flush wrote. So writes are large, and
-//!   a consumer that is a whole flush behind is still served from memory.
-//! - Logs are flushed in turn, and only while a quarter of the memory is unwritten. So events reach
-//!   the disk at the pace at which they come, and not in bursts.
+//! - An append only encodes the events into memory. An [*event flush*](flushing) later writes the new
+//!   events of a partition log, so writes are large.
 //! - A failed write loses no event, because events stay in memory until a flush succeeds.
 //! - Unlike a flush of the write-ahead log, an event flush syncs nothing. Until
 //!   [`EventStore::sync`], the write-ahead log is the durable copy.
@@ -22,6 +19,7 @@ mod compaction;
 mod consistency;
 mod directory;
 pub(crate) mod file_name;
+mod flushing;
 mod hold;
 mod index;
 mod logs;
@@ -44,7 +42,7 @@ mod tiered;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -223,20 +221,6 @@ impl EventStore {
         self.stay_within_limit()
     }
 
-    fn stay_within_limit(&self) -> Result<()> {
-        while self.is_over_limit() {
-            // Evict first: it is better for consumers to read from disk than for the shard to wait
-            // for a write.
-            self.all_logs().iter().for_each(|log| log.evict());
-            if self.is_over_limit() && self.flush_lock.is_locked() {
-                drop(self.flush_lock.lock());
-            } else if self.is_over_limit() {
-                packing::without_packing(|| self.flush_if_due())?;
-            }
-        }
-        Ok(())
-    }
-
     /// Raises the log end offset to `next`, which a checkpoint has shown to exist. Any earlier
     /// events that the store lacks become a hole.
     pub fn extend_to(&self, stream: StreamId, partition: PartitionId, next: Offset) {
@@ -246,65 +230,6 @@ impl EventStore {
             tail.end = next;
             log.flag.raise();
         }
-    }
-
-    /// Flushes one partition log after another, while too many events are unwritten. Call it every few
-    /// milliseconds from a thread that may block. After an error, call it again.
-    pub fn flush_if_due(&self) -> Result<()> {
-        let mut waiting = self.flush_lock.lock();
-        let EventDirectory { disk, config, .. } = &*self.directory;
-        let unwritten = || self.usage.unwritten.load(Relaxed);
-        let is_due = || unwritten() > config.memory_bytes / 4 || self.is_over_limit();
-        if !is_due() {
-            return Ok(());
-        }
-        self.delete_removed()?;
-        let flush = |waiting: &mut Vec<Weak<PartitionLog>>| -> Result<()> {
-            while let Some(next) = waiting.last().filter(|_| is_due()) {
-                // If clearly more is unwritten than makes a flush due, appends are outrunning it.
-                disk.set_backlogged(unwritten() > config.memory_bytes / 3);
-                if let Some(log) = next.upgrade() {
-                    log.evict();
-                    log.write_tail()?;
-                }
-                waiting.pop();
-            }
-            Ok(())
-        };
-        let mut flushed = flush(&mut waiting);
-        if flushed.is_ok() && waiting.is_empty() && is_due() {
-            *waiting = self.all_logs().iter().rev().map(Arc::downgrade).collect();
-            flushed = flush(&mut waiting);
-        }
-        disk.set_backlogged(false);
-        flushed
-    }
-
-    /// Writes all events to their segments and frees their memory, unless they take little. A flush
-    /// is otherwise due only when more events come, and a node that is short of memory refuses those.
-    pub fn release_memory(&self) -> Result<()> {
-        let _flush_lock = self.flush_lock.lock();
-        if self.held_bytes() <= self.directory.config.memory_bytes / 32 {
-            return Ok(());
-        }
-        self.delete_removed()?;
-        self.all_logs().iter().try_for_each(|log| {
-            let written = log.write_tail();
-            log.evict();
-            written
-        })
-    }
-
-    /// Makes durable every event that has been appended to this stream partition.
-    pub fn sync(&self, stream: StreamId, partition: PartitionId) -> Result<()> {
-        let Some(log) = self.find(stream, partition) else { return Ok(()) };
-        log.write_tail()?;
-        log.sync()
-    }
-
-    /// The memory that events take now.
-    pub fn held_bytes(&self) -> usize {
-        self.usage.held.load(Relaxed)
     }
 }
 
@@ -670,10 +595,6 @@ impl EventStore {
 }
 
 impl EventStore {
-    fn is_over_limit(&self) -> bool {
-        self.held_bytes() > self.directory.config.memory_bytes
-    }
-
     fn all_logs(&self) -> Vec<Arc<PartitionLog>> {
         self.logs.all()
     }

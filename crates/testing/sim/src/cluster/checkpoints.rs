@@ -29,8 +29,7 @@ impl Checkpointer {
         match *task {
             Task::Reserve { .. } => self.files.remove_draft(group).map(|()| None),
             Task::Write { fresh, ref blocks, ref end_offsets, .. } => {
-                let mut streams = end_offsets.iter().flat_map(BTreeMap::keys);
-                streams.try_for_each(|log| events.sync(log.stream, log.partition))?;
+                events.sync_all(end_offsets.iter().flat_map(BTreeMap::keys))?;
                 if end_offsets.is_some() {
                     self.files.save_map(map.version, || Worker::encode_map(map))?;
                 }
