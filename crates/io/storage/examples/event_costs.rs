@@ -36,6 +36,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let root = tempfile::tempdir()?;
     let disk = Arc::new(RealDisk::open(root.path())?);
     let store = EventStore::open(disk, EventStoreConfig::default())?;
+    store.reuse_files();
     let retention = Retention { bytes: Some(kept_mib << 20), ..Retention::default() };
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let mut noise = vec![0; 1 << 20];

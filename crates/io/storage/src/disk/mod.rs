@@ -80,6 +80,13 @@ pub trait File: Debug + Send + Sync {
     /// Truncates the file, or extends it with zeroes.
     fn resize(&self, size: u64) -> Result<()>;
 
+    /// Gives the file blocks for this range, and extends it with zeroes if it ends sooner.
+    fn allocate(&self, range: Range<u64>) -> Result<()>;
+
+    /// Makes the whole file read as zeroes, without writing them, and keeps its blocks. Like a write, that
+    /// is durable once the file is synced. Returns false if the file system cannot do it.
+    fn blank(&self) -> Result<bool>;
+
     /// Fills `buffer`, unless the file ends first. Returns how many bytes were read.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize>;
 

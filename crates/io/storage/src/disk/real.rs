@@ -5,6 +5,7 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -255,6 +256,14 @@ impl File for RealFile {
         self.cached.set_len(size).map_err(|cause| Error::reading(&self.path, size, cause))
     }
 
+    fn allocate(&self, range: Range<u64>) -> Result<()> {
+        self.fallocate(range, false).map(drop)
+    }
+
+    fn blank(&self) -> Result<bool> {
+        self.fallocate(0..self.size()?.max(1), true)
+    }
+
     fn shorten_gradually(&self, size: u64) -> Result<()> {
         let steps = self.size()?.saturating_sub(size).div_ceil(FREED_AT_ONCE_BYTES);
         for step in (0..steps).rev() {
@@ -317,6 +326,27 @@ impl File for RealFile {
 
     fn drop_cached(&self, from: u64) -> Result<()> {
         writeback::drop_cached(&self.cached, from).map_err(|cause| Error::sync(&self.path, cause))
+    }
+}
+
+impl RealFile {
+    /// Returns false if the file system lacks the operation.
+    #[cfg(target_os = "linux")]
+    fn fallocate(&self, Range { start, end }: Range<u64>, zeroes: bool) -> Result<bool> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        use rustix::io::Errno;
+
+        let flags = if zeroes { FallocateFlags::ZERO_RANGE } else { FallocateFlags::empty() };
+        match rustix::io::retry_on_intr(|| fallocate(&*self.cached, flags, start, end - start)) {
+            Ok(()) => Ok(true),
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL | Errno::PERM) => Ok(false),
+            Err(cause) => Err(Error::reading(&self.path, start, cause.into())),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn fallocate(&self, _: Range<u64>, _: bool) -> Result<bool> {
+        Ok(false)
     }
 }
 

@@ -12,6 +12,7 @@ use super::bundles::UnpackedCache;
 use super::file_name::{DIRECTORY, EventFileName, FileId, PartitionLogId};
 use super::logs::ChangedLogs;
 use super::salt::Salt;
+use super::spares::SpareRoom;
 use super::streams::StreamTable;
 use super::tiered::TierLists;
 use crate::error::unless_missing;
@@ -33,6 +34,7 @@ pub struct EventDirectory {
     pub tier: TierLists,
     pub unpacked: Mutex<UnpackedCache>,
     pub streams: StreamTable,
+    pub spare_room: Mutex<SpareRoom>,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -66,6 +68,7 @@ impl EventDirectory {
                 tier: TierLists::default(),
                 unpacked: Mutex::default(),
                 streams: StreamTable::default(),
+                spare_room: Mutex::default(),
                 next_serial,
                 tagged: names
                     .iter()

@@ -66,6 +66,8 @@ pub enum EventFileName {
     StartOffset(FileId),
     /// A compacted segment that is being written. Startup deletes it.
     Draft(FileId),
+    /// The file of a deleted segment, which waits to become a new one. Startup deletes it.
+    Spare(FileId),
 }
 
 impl FileId {
@@ -98,6 +100,7 @@ impl EventFileName {
             ("open", []) => Some(Self::Open(file_id)),
             ("floor", []) => Some(Self::StartOffset(file_id)),
             ("draft", []) => Some(Self::Draft(file_id)),
+            ("spare", []) => Some(Self::Spare(file_id)),
             ("closed", &[end, last_commit_time, max_timestamp, bytes, ref rest @ ..])
                 if first < end =>
             {
@@ -129,7 +132,8 @@ impl EventFileName {
         let (Self::Open(file_id)
         | Self::Closed(file_id, _)
         | Self::StartOffset(file_id)
-        | Self::Draft(file_id)) = self;
+        | Self::Draft(file_id)
+        | Self::Spare(file_id)) = self;
         *file_id
     }
 
@@ -146,6 +150,7 @@ impl fmt::Display for EventFileName {
             Self::Open(_) => write!(f, "open"),
             Self::StartOffset(_) => write!(f, "floor"),
             Self::Draft(_) => write!(f, "draft"),
+            Self::Spare(_) => write!(f, "spare"),
             Self::Closed(
                 _,
                 SegmentSummary { end, last_commit_time, max_timestamp, bytes, compacted },

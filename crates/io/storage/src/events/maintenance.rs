@@ -20,6 +20,7 @@ use super::partition_log::PartitionLog;
 use super::record_set::{RecordBatchRef, RecordSet};
 use super::segment::{DraftSegment, EventSegment, SegmentLimits};
 use super::segment_list::SegmentList;
+use super::spares::DroppedSegments;
 use crate::error::unless_full;
 use crate::{Error, Result};
 
@@ -181,9 +182,10 @@ impl PartitionLog {
     pub fn delete_expired(&self, start_offset: Offset) -> Result<()> {
         let dropped = {
             let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
-            self.segment_list.lock().drop_before(start_offset, &self.held())
+            let mut list = self.segment_list.lock();
+            DroppedSegments::by(&mut list, |it| it.drop_before(start_offset, &self.held()))
         };
-        self.directory.remove_gradually(dropped.iter().map(|segment| segment.name()))?;
+        self.directory.retire(dropped)?;
         let is_due = {
             let (list, held) = (self.segment_list.lock(), self.held());
             !list.finished().is_empty()
@@ -235,7 +237,7 @@ impl PartitionLog {
     /// caller must hold `write_lock`, and pass no `limits` if that says that the log is deleted.
     fn write(&self, mut batches: &[RecordBatchRef], limits: Option<SegmentLimits>) -> Result<()> {
         let Some(limits) = limits else { return Ok(()) };
-        let mut may_extend = true;
+        let (mut may_extend, mut may_reuse) = (true, true);
         while let Some(RecordBatchRef { batch, .. }) = batches.first() {
             let segment_list = self.segment_list.lock();
             let until = segment_list
@@ -250,6 +252,7 @@ impl PartitionLog {
                 batches = &batches[1..];
                 continue;
             }
+            let last_bytes = before.as_ref().filter(|_| may_reuse).map_or(0, |it| it.summary.bytes);
             let before = before.filter(|before| may_extend && before.accepts(batch, &limits));
             let is_new = before.is_none();
             let new = || {
@@ -257,10 +260,14 @@ impl PartitionLog {
                 EventSegment::new(file_id, batch.time, *self.directory.salt.lock())
             };
             let mut segment = before.map_or_else(new, Arc::unwrap_or_clone);
-            match segment.extend(&*self.directory.disk, &batches[..absent_count], &limits) {
+            let spare = is_new.then(|| self.directory.take_spare(segment.file_id, last_bytes));
+            let (spare, batches_left) = (spare.flatten(), &batches[..absent_count]);
+            let is_reused = spare.is_some();
+            match segment.extend(&self.directory, spare, batches_left, &limits) {
                 // Continue in a new segment. The next sync or read of the old one finds the same
                 // damage, and quarantines it.
                 Err(error) if error.is_damage() && !is_new => may_extend = false,
+                Err(error) if error.is_damage() && is_reused => may_reuse = false,
                 count => {
                     batches = &batches[count?..];
                     assert!(segment.summary.end <= until, "intact segments must not overlap");

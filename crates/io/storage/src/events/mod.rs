@@ -36,6 +36,7 @@ mod salt;
 mod salvage;
 mod segment;
 mod segment_list;
+mod spares;
 mod streams;
 mod tail;
 mod tiered;

@@ -76,7 +76,7 @@ impl PartitionLog {
         for name in names {
             match name {
                 EventFileName::StartOffset(_) => start_offset_files.push(name),
-                EventFileName::Draft(_) => directory.remove([name])?,
+                EventFileName::Draft(_) | EventFileName::Spare(_) => directory.remove([name])?,
                 EventFileName::Closed(file_id, summary) => {
                     segments.push(EventSegment::closed(file_id, summary))
                 }

@@ -145,6 +145,7 @@ impl EventSegment {
         let path = EventFileName::Open(file_id).path();
         let Some(file) = unless_damaged(disk.open(&path))? else { return Ok(None) };
         file.drop_cached(0)?;
+        file.disable_read_ahead();
         let mut index = salvage_index(&*file, file_id)?;
         let synced = index.0.len();
         let salt = unless_damaged(read_header(&*file, &path, file_id))?.unwrap_or(Salt::LOST);
@@ -202,10 +203,12 @@ impl EventSegment {
     }
 
     /// Writes as many of `batches` as the segment accepts, and returns how many. After an error
-    /// this value no longer matches the file, and the caller must discard it.
+    /// this value no longer matches the file, and the caller must discard it. An empty segment may be
+    /// given a blank file that has its name already.
     pub fn extend(
         &mut self,
-        disk: &dyn Disk,
+        directory: &EventDirectory,
+        spare: Option<Box<dyn File>>,
         batches: &[RecordBatchRef],
         limits: &SegmentLimits,
     ) -> Result<usize> {
@@ -217,18 +220,22 @@ impl EventSegment {
             open.add_run(run, &mut self.summary, (start, &mut bytes), limits);
             count += run.len();
         }
-        let path = self.name().path();
+        let (disk, path) = (&directory.disk, self.name().path());
+        let write = |file: &dyn File| {
+            let (end, sizes) = ((start + bytes.len()) as u64, (self.summary.bytes, limits.bytes));
+            directory.allocate_ahead(self.file_id.log_id, file, end, sizes);
+            file.write_at(start as u64, &bytes)
+        };
         if start == BATCHES_AT {
-            let file = disk.create(&path)?;
+            let file = spare.map_or_else(|| disk.create(&path), Ok)?;
             let written = file.write_at(0, &encode_header(self.file_id, salt));
-            let written = written.and_then(|()| file.write_at(start as u64, &bytes));
+            let written = written.and_then(|()| write(&*file));
             written.or_else(|error| disk.remove(&path).and(Err(error)))?;
         } else {
             // Remove what a failed write leaves. It would mislead recovery once a sync had moved
             // the write position past it.
             let file = disk.open(&path)?;
-            let written = file.write_at(start as u64, &bytes);
-            written.or_else(|error| file.resize(start as u64).and(Err(error)))?;
+            write(&*file).or_else(|error| file.resize(start as u64).and(Err(error)))?;
         }
         Ok(count)
     }
@@ -269,9 +276,18 @@ impl EventSegment {
         let (path, closed) = (self.name().path(), Self::closed(self.file_id, self.summary));
         let file = disk.open(&path)?;
         self.write_index(&*file, |_| 0)?;
+        self.cut_slack(&*file)?;
         file.sync()?;
         disk.rename(&path, &closed.name().path())?;
         Ok(closed)
+    }
+
+    /// Frees the blocks that an open segment's file has after its last record batch.
+    pub fn cut_slack(&self, file: &dyn File) -> Result<()> {
+        let Some(open) = &self.open else { return Ok(()) };
+        let end = open.index.0.last().map_or(BATCHES_AT, Extent::after);
+        let end = end.next_multiple_of(PAGE_BYTES) as u64;
+        if file.size()? > end { file.shorten_gradually(end) } else { Ok(()) }
     }
 
     /// Closes the segment at an earlier `end`. The later record batches stay in the file, and are
@@ -543,7 +559,6 @@ impl EventSegment {
         // With read-ahead the kernel would read megabytes at once, and the log's flushes would
         // queue behind them.
         file.disable_read_ahead();
-        let salt = read_header(&*file, &path, self.file_id)?;
         let index = match &self.open {
             Some(open) => Cow::Borrowed(&open.index),
             None => Cow::Owned(read_index(&*file, self.file_id)?),
@@ -551,6 +566,8 @@ impl EventSegment {
         let extents = choose(&index);
         let (first, last) = extents.first().zip(extents.last()).ok_or(self.damage(INDEX_AT))?;
         let mut bytes = file.read(first.at as u64, last.after() - first.at)?;
+        // The header is read last, because the file may have become another segment since it was opened.
+        let salt = read_header(&*file, &path, self.file_id)?;
         let mut batches = Vec::new();
         for extent in extents {
             let (mut at, mut next) = (extent.at - first.at, extent.first);
@@ -717,18 +734,35 @@ fn extend_index(
     let synced_extents = index.0.len();
     let (start, mut next) =
         index.0.last().map_or((BATCHES_AT, file_id.first), |last| (last.after(), last.end));
-    let rest = file.salvage(start as u64, (file.size()? as usize).saturating_sub(start))?;
-    let find = |at: usize, next| Some((at, salt.verify(rest.get(at - start..)?, next)?));
+    // The file may go on with many megabytes of zeroes, so it is read only as far as it is needed.
+    let (size, mut rest) = (file.size()? as usize, Vec::new());
+    let read_to = |rest: &mut Vec<u8>, end: usize| -> Result<()> {
+        let from = start + rest.len();
+        if from < end.min(size) {
+            let len = (end - from).max(rest.len()).max(extent_bytes).min(size - from);
+            rest.extend(file.salvage(from as u64, len)?);
+        }
+        Ok(())
+    };
+    let find = |rest: &mut Vec<u8>, at: usize, next| -> Result<Option<LocatedBatch>> {
+        read_to(rest, at + RecordBatch::HEADER_BYTES)?;
+        let header = rest.get(at - start..).and_then(|it| salt.peek(it));
+        let Some(header) = header.filter(|it| it.first == next) else { return Ok(None) };
+        read_to(rest, at + header.len)?;
+        Ok(salt.verify(&rest[at - start..], next).map(|batch| (at, batch)))
+    };
     // After a sync, the rest of the page is left empty. If it is not, a record batch was torn there,
     // and the next page may begin with one that its producer forged.
-    let find_on_next_page = |at: usize, next| {
+    let find_on_next_page = |rest: &mut Vec<u8>, at: usize, next| {
         let page = at.next_multiple_of(PAGE_BYTES);
-        let is_empty = rest.get(at - start..page - start)?.iter().all(|&byte| byte == 0);
-        find(page, next).filter(|_| is_empty || salt.is_secret())
+        let is_empty = |rest: &[u8]| rest[at - start..page - start].iter().all(|&byte| byte == 0);
+        Ok(find(rest, page, next)?.filter(|_| is_empty(rest) || salt.is_secret()))
     };
     let mut at = start;
-    while let Some((found, batch)) = find(at, next).or_else(|| find_on_next_page(at, next))
-        && index.push(found, &batch, synced_extents, extent_bytes)
+    while let Some((found, batch)) = match find(&mut rest, at, next)? {
+        None => find_on_next_page(&mut rest, at, next)?,
+        found => found,
+    } && index.push(found, &batch, synced_extents, extent_bytes)
     {
         (at, next) = (found + batch.len, batch.end());
     }

@@ -26,6 +26,7 @@ use super::maintenance::SEGMENTS_PER_RETENTION;
 use super::object_list::ObjectList;
 use super::partition_log::PartitionLog;
 use super::segment::EventSegment;
+use super::spares::DroppedSegments;
 use super::segment_list::subtract;
 use super::{EventStore, Result};
 
@@ -155,17 +156,19 @@ impl EventStore {
         let dropped = {
             let (_file_lock, _write_lock) = (log.file_lock.lock(), log.write_lock.lock());
             let Some(_guard) = log.lock_unless_truncated(due.truncations) else { return Ok(()) };
-            log.segment_list.lock().drop_if(|segment| {
+            let is_needless = |segment: &EventSegment| {
                 let offsets = log.retained_part(segment);
                 (due.offsets.start <= offsets.start && offsets.end <= due.offsets.end)
                     && !offsets.is_empty()
                     && log.with_objects(|list| list.unverified(offsets).is_empty())
-            })
+            };
+            DroppedSegments::by(&mut log.segment_list.lock(), |it| it.drop_if(is_needless))
         };
-        if let Some(end) = dropped.iter().map(|it| it.summary.end).max() {
+        let ends = dropped.intact.iter().chain(&dropped.quarantined).map(|it| it.summary.end);
+        if let Some(end) = ends.max() {
             self.change_list(log.id, |list| list.evicted_here_to = list.evicted_here_to.max(end));
         }
-        self.directory.remove(dropped.iter().map(|segment| segment.name()))
+        self.directory.retire(dropped)
     }
 
     pub(super) fn change_list(&self, id: PartitionLogId, change: impl FnOnce(&mut ObjectList)) {

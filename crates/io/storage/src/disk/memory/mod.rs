@@ -8,6 +8,7 @@ mod contents;
 mod faults;
 mod names;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -197,6 +198,19 @@ impl File for MemoryFile {
         self.faults.lock().step(&self.path)?;
         self.contents.lock().resize(size as usize);
         Ok(())
+    }
+
+    fn allocate(&self, range: Range<u64>) -> Result<()> {
+        self.faults.lock().check_space()?;
+        self.resize(self.size()?.max(range.end))
+    }
+
+    fn blank(&self) -> Result<bool> {
+        self.faults.lock().step(&self.path)?;
+        let mut contents = self.contents.lock();
+        let zeroes = vec![0; contents.size() as usize];
+        contents.write(0, &zeroes);
+        Ok(true)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
