@@ -30,7 +30,7 @@ pub struct Shape {
     /// Whether nodes have as few neighbours as in a large cluster.
     pub has_few_neighbours: bool,
     pub scrubs_log: bool,
-    /// Whether nodes reuse their checkpoint files, as a server does while it has plenty of room.
+    /// Whether nodes reuse their files, as a server does while it has plenty of room.
     pub reuses_files: bool,
     pub jobs_per_iteration: usize,
     pub queued_bytes: usize,

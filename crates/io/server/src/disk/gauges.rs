@@ -34,14 +34,14 @@ const SHORT_OF_MEMORY: u64 = 82;
 /// Above this percentage of its usable disk, a node keeps no event that is in the tier.
 const SHORT_OF_DISK: u64 = 70;
 /// Below this percentage of its usable disk, a node spends room to save writes:
-/// it reuses checkpoint files, and rewrites them later.
+/// it reuses files, and rewrites checkpoints later.
 const PLENTIFUL_BELOW: u64 = 60;
 /// Catching up stops at [`AT_LIMIT_ENTER`] of the memory limit too. Where it may pass that, it stops
 /// at this percentage of what the machine has.
 const MACHINE_FULL: u64 = 98;
 /// Memory that clients have released stays exempt for about this many readings.
 const EXEMPTION_DECAY_READINGS: u64 = 50;
-/// A node that has been idle for this long gives back the room that reused checkpoint files hold.
+/// A node that has been idle for this long gives back the room that reused files hold.
 const REUSE_WHILE_IDLE: Duration = Duration::from_secs(20);
 const PURGE_PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -197,8 +197,10 @@ pub fn monitor_disk(
         }
         if is_plentiful && last_busy.elapsed() < REUSE_WHILE_IDLE {
             node.checkpoints.reuse_files(salt);
+            node.events.reuse_files();
         } else {
             is_disk_full_or_halt(node.checkpoints.release_spare_room());
+            is_disk_full_or_halt(node.events.release_spare_room());
         }
     });
 }

@@ -46,6 +46,9 @@ const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 pub struct Notifier {
     /// The watch lists, indexed by Raft partition.
     watch_lists: Box<[PartitionWatchLists]>,
+    /// Whether each has any. These seldom change and share a few cache lines, so a replica with no
+    /// consumer pays next to nothing.
+    is_watched: Box<[AtomicBool]>,
     /// The watch lists that have changed since the last wake-up. Each is in here at most once.
     changed: Mutex<Vec<(StreamId, PartitionId)>>,
     has_changes: Notify,
@@ -89,6 +92,7 @@ impl Notifier {
     pub fn new(partitions: u32) -> Self {
         Self {
             watch_lists: (0..partitions).map(|_| PartitionWatchLists::default()).collect(),
+            is_watched: (0..partitions).map(|_| false.into()).collect(),
             changed: Mutex::default(),
             has_changes: Notify::new(),
         }
@@ -102,6 +106,7 @@ impl Notifier {
             Arc::new(WatcherState { marks, is_waking: false.into(), wakeup: Notify::new() });
         let register = |(mark, &partition)| {
             let mut watch_lists = self.watch_lists(partition).lock();
+            self.is_watched[partition.0 as usize].store(true, Ordering::SeqCst);
             let nth =
                 watch_lists.iter().position(|list| list.stream == stream).unwrap_or_else(|| {
                     watch_lists.push(WatchList {
@@ -121,6 +126,10 @@ impl Notifier {
 
     /// Records that a stream partition has new events. Call it only once they can be read.
     pub fn notify(&self, stream: StreamId, partition: PartitionId) {
+        // A watcher that this misses has yet to read the partition for the first time.
+        if !self.is_watched[partition.0 as usize].load(Ordering::SeqCst) {
+            return;
+        }
         let set_changed = |list: &mut WatchList| std::mem::replace(&mut list.is_changed, true);
         if self.with_watch_list(stream, partition, set_changed) == Some(false) {
             let mut changed = self.changed.lock();
@@ -257,13 +266,16 @@ impl Watcher {
 impl Drop for Watcher {
     fn drop(&mut self) {
         for &partition in &self.partitions {
-            self.notifier.watch_lists(partition).lock().retain_mut(|list| {
+            let mut watch_lists = self.notifier.watch_lists(partition).lock();
+            watch_lists.retain_mut(|list| {
                 if list.stream == self.stream {
                     let is_another = |(it, _): &(_, _)| !Arc::ptr_eq(it, &self.state);
                     Arc::make_mut(&mut list.watchers).retain(is_another);
                 }
                 !list.watchers.is_empty()
             });
+            let is_watched = &self.notifier.is_watched[partition.0 as usize];
+            is_watched.store(!watch_lists.is_empty(), Ordering::SeqCst);
         }
     }
 }

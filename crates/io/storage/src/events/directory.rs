@@ -1,6 +1,6 @@
 //! The `events/` directory, which holds the files of all partition logs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
@@ -35,6 +35,8 @@ pub struct EventDirectory {
     pub unpacked: Mutex<UnpackedCache>,
     pub streams: StreamTable,
     pub spare_room: Mutex<SpareRoom>,
+    /// The writes whose events may still be in memory, oldest first, each with its end.
+    pub writes: Mutex<VecDeque<(PartitionLogId, Offset)>>,
     next_serial: AtomicU64,
     /// One of the files that it was opened with, for each of their tags.
     tagged: BTreeMap<u64, EventFileName>,
@@ -69,6 +71,7 @@ impl EventDirectory {
                 unpacked: Mutex::default(),
                 streams: StreamTable::default(),
                 spare_room: Mutex::default(),
+                writes: Mutex::default(),
                 next_serial,
                 tagged: names
                     .iter()

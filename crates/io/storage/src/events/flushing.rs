@@ -4,8 +4,8 @@
 //!   the pace at which they come, and not in bursts.
 //! - The fullest logs go first. A write costs about the same at any small size, and the next checkpoint
 //!   writes the others anyway.
-//! - Written events stay in memory until another quarter of it has been written, for consumers that
-//!   are a little behind.
+//! - Written events stay in memory, for consumers that are a little behind. Those that were written first
+//!   go once three quarters of it are in use.
 //!
 //! See `journal/event-costs.md`.
 
@@ -22,6 +22,8 @@ use crate::Result;
 const CHOSEN_SHARE: usize = 8;
 /// They also have this much for each log of the store, since a choice visits them all.
 const CHOSEN_BYTES_PER_LOG: usize = 4 << 10;
+/// The events of no more writes than this stay in memory, however small they are.
+const WRITES_MAX: usize = 1 << 16;
 
 impl EventStore {
     /// Flushes one partition log after another, while too many events are unwritten. Call it every few
@@ -34,8 +36,8 @@ impl EventStore {
         if self.is_over_limit() {
             self.delete_removed()?;
         }
+        self.evict_if_due();
         let flush = |chosen: &mut Vec<Weak<PartitionLog>>| -> Result<()> {
-            self.evict_if_due();
             while is_due() {
                 if chosen.is_empty() {
                     self.delete_removed()?;
@@ -91,6 +93,7 @@ impl EventStore {
 
     pub(super) fn stay_within_limit(&self) -> Result<()> {
         while self.is_over_limit() {
+            self.directory.writes.lock().clear();
             // Evict first: it is better for consumers to read from disk than for the shard to wait
             // for a write.
             self.all_logs().iter().for_each(|log| log.evict());
@@ -108,20 +111,22 @@ impl EventStore {
     }
 
     fn evict_if_due(&self) {
-        let newly_written = &self.usage.newly_written;
-        if newly_written.load(Relaxed) > self.directory.config.memory_bytes / 4 {
-            newly_written.store(0, Relaxed);
-            for log in self.all_logs() {
-                let evicted = log.tail.lock().evict_older();
-                drop(evicted);
-            }
+        let bytes_max = self.directory.config.memory_bytes / 4 * 3;
+        let oldest = || {
+            let mut writes = self.directory.writes.lock();
+            let is_due = self.held_bytes() > bytes_max || writes.len() > WRITES_MAX;
+            is_due.then(|| writes.pop_front())?
+        };
+        while let Some((id, end)) = oldest() {
+            self.logs.get(id).inspect(|log| log.evict_before(end));
         }
     }
 
     /// The logs to flush next, the fullest last.
     fn fullest_logs(&self) -> Vec<Weak<PartitionLog>> {
         let logs = self.all_logs();
-        let mut sizes = Vec::from_iter(logs.iter().map(|it| (it.tail.lock().unwritten_bytes(), it)));
+        let mut sizes =
+            Vec::from_iter(logs.iter().map(|it| (it.tail.lock().unwritten_bytes(), it)));
         sizes.retain(|&(bytes, _)| bytes > 0);
         sizes.sort_by_key(|&(bytes, _)| bytes);
         let unwritten: usize = sizes.iter().map(|&(bytes, _)| bytes).sum();

@@ -46,12 +46,11 @@ impl PartitionLog {
                 set.offsets.start < end && bytes - set.bytes.len() < WRITE_BYTES
             };
             let sets: Vec<_> = self.tail.lock().unwritten().take_while(fits).cloned().collect();
-            if sets.is_empty() {
-                return Ok(());
-            }
+            let Some(last) = sets.last() else { return Ok(()) };
             let limits = write_lock.map(|it| self.segment_limits(it));
             self.write(&sets.iter().flat_map(RecordSet::batches).collect::<Vec<_>>(), limits)?;
             self.tail.lock().mark_written(sets.len());
+            self.directory.writes.lock().push_back((self.id, last.offsets.end));
             // A record batch that overlaps a segment was not written, and may now leave a hole.
             self.flag.raise();
         }

@@ -222,7 +222,11 @@ impl PartitionLog {
 
     /// Frees the memory of the events that have been written to segments.
     pub fn evict(&self) {
-        let evicted = self.tail.lock().evict();
+        self.evict_before(Offset(u64::MAX));
+    }
+
+    pub fn evict_before(&self, end: Offset) {
+        let evicted = self.tail.lock().evict(end);
         drop(evicted);
     }
 

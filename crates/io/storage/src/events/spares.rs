@@ -78,9 +78,8 @@ impl EventStore {
 impl PartitionLog {
     fn cut_slack(&self) -> Result<()> {
         let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
-        let open = Vec::from_iter(
-            self.segment_list.lock().intact().filter(|it| !it.is_closed()).cloned(),
-        );
+        let open =
+            Vec::from_iter(self.segment_list.lock().intact().filter(|it| !it.is_closed()).cloned());
         open.iter().try_for_each(|segment| {
             let file = self.directory.disk.open(&segment.name().path());
             unless_full(unless_damaged(file.and_then(|it| segment.cut_slack(&*it))).map(drop))
@@ -150,7 +149,10 @@ impl EventDirectory {
 
     /// Blanks the file and adds it to the spares, of which the oldest then make way.
     fn keep(&self, name: EventFileName, bytes: u64) -> Result<()> {
-        let blank = |file: Box<dyn File>| if file.blank()? { file.sync().map(|()| true) } else { Ok(false) };
+        let blank = |file: Box<dyn File>| {
+            let is_blank = file.blank()?;
+            file.sync().map(|()| is_blank)
+        };
         let is_blank = match unless_damaged(self.disk.open(&name.path()).and_then(blank)) {
             Err(Error::Full) => false,
             blanked => blanked? == Some(true),

@@ -31,8 +31,6 @@ const PREFETCHED_BYTES_MAX: usize = 1 << 10;
 pub struct TailMemory {
     pub held: AtomicUsize,
     pub unwritten: AtomicUsize,
-    /// What has been written since the tails last [evicted their older sets](MemoryTail::evict_older).
-    pub newly_written: AtomicUsize,
 }
 
 /// The record batches of one partition log that are in memory. What an append touches comes first.
@@ -50,8 +48,6 @@ pub struct MemoryTail {
     sets: VecDeque<(RecordSet, usize)>,
     /// How many of the first `sets` have been written to segments.
     written: usize,
-    /// How many of those had been written at the last [`Self::evict_older`].
-    older: usize,
     allocated_bytes: usize,
     unwritten_bytes: CountedBytes,
     usage: Arc<TailMemory>,
@@ -66,7 +62,6 @@ impl MemoryTail {
             pending_bytes: 0,
             sets: VecDeque::new(),
             written: 0,
-            older: 0,
             allocated_bytes: 0,
             unwritten_bytes,
             usage,
@@ -181,27 +176,20 @@ impl MemoryTail {
         assert!(self.written <= self.sets.len(), "only sets that are in memory can be written");
         self.unwritten_bytes.set(self.unwritten_bytes.get() - allocated_bytes as u64);
         self.usage.unwritten.fetch_sub(allocated_bytes, Relaxed);
-        self.usage.newly_written.fetch_add(allocated_bytes, Relaxed);
     }
 
-    /// Removes the sets that have been written. They are returned so that the caller can free them
-    /// after it releases the lock.
-    pub fn evict(&mut self) -> Self {
-        self.older = self.written;
-        self.evict_older()
-    }
-
-    /// The same for the sets that had been written at the last call.
-    pub fn evict_older(&mut self) -> Self {
+    /// Removes the sets that have been written and end by `end`. They are returned so that the caller
+    /// can free them after it releases the lock.
+    pub fn evict(&mut self, end: Offset) -> Self {
         let mut evicted = Self::new(self.end, self.usage.clone(), self.unwritten_bytes.sibling());
-        if self.older > 0 {
-            let kept = self.sets.split_off(self.older);
-            evicted.sets = std::mem::replace(&mut self.sets, kept);
-            evicted.allocated_bytes = evicted.sets.iter().map(|(_, bytes)| bytes).sum();
-            self.allocated_bytes -= evicted.allocated_bytes;
+        let count = self.sets.partition_point(|(set, _)| set.offsets.end <= end).min(self.written);
+        evicted.sets = self.sets.drain(..count).collect();
+        evicted.allocated_bytes = evicted.sets.iter().map(|(_, bytes)| bytes).sum();
+        self.allocated_bytes -= evicted.allocated_bytes;
+        self.written -= count;
+        if self.sets.len() < self.sets.capacity() / 4 {
+            self.sets.shrink_to(2 * self.sets.len());
         }
-        self.written -= self.older;
-        self.older = self.written;
         evicted
     }
 

@@ -26,8 +26,8 @@ use super::maintenance::SEGMENTS_PER_RETENTION;
 use super::object_list::ObjectList;
 use super::partition_log::PartitionLog;
 use super::segment::EventSegment;
-use super::spares::DroppedSegments;
 use super::segment_list::subtract;
+use super::spares::DroppedSegments;
 use super::{EventStore, Result};
 
 /// The lists of all of a node's replicas. They follow the replicas' states, and so outlast a

@@ -121,6 +121,22 @@ fn consumers_of_the_tail_share_one_buffer_and_others_need_the_disk() {
 }
 
 #[test]
+fn a_flush_writes_the_fullest_log_and_its_newest_events_stay_in_memory() {
+    let (disk, quiet) = (MemoryDisk::new(), PartitionId(1));
+    let config = EventStoreConfig { memory_bytes: 1 << 20, ..EventStoreConfig::default() };
+    let store = EventStore::open(Arc::new(disk.clone()), config).unwrap();
+    append(&store, quiet, 1, 0).unwrap();
+    for end in (100..30_000).step_by(100) {
+        append(&store, FIRST, 100, 0).unwrap();
+        store.flush_if_due().unwrap();
+        let recent = Offset(end - end.min(1500));
+        assert!(store.read_from_memory(STREAM, FIRST, recent, 0).is_some(), "at {end}");
+        assert!(store.held_bytes() < config.memory_bytes * 7 / 8, "appends never have to evict");
+    }
+    assert!(disk.files().iter().map(|(path, _)| &path[..11]).eq(["events/1-0."]));
+}
+
+#[test]
 fn a_full_disk_is_reported_and_loses_nothing() {
     let (disk, store) = filled();
     disk.set_full(true);

@@ -130,6 +130,7 @@ proptest! {
     fn no_crash_takes_what_was_synced_or_drops_what_must_be_kept(
         lives in vec((vec(step(), 0..14), 0..120_u64, any::<Option<u64>>()), 1..5),
         age in prop_oneof![Just(1 << 30), 20..200_u64],
+        reuses_files: bool,
     ) {
         let retention = Retention { age: Duration::from_millis(age), bytes: None, compaction: None };
         let (peer, mut replica) = (Replica::with(2200), Replica::on(MemoryDisk::new()));
@@ -138,6 +139,9 @@ proptest! {
             replica.disk.halt_after(disk_steps);
             let mut next = end;
             let Replica { disk, store } = &replica;
+            if reuses_files {
+                store.reuse_files();
+            }
             _ = steps.into_iter().try_for_each(|step| match step {
                 Step::Publish(count) => {
                     (next, end) = (next + count, next + count);

@@ -1,18 +1,23 @@
 //! A disk that lets a test act as another thread would, in the middle of one call to a store.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use kore_storage::{Disk, File, MemoryDisk, Result};
 
 type Step = (&'static str, Box<dyn FnOnce(&str) -> Result<()> + Send>);
+type ReadStep = Arc<Mutex<Option<(u64, Box<dyn FnOnce() + Send>)>>>;
 
 /// Runs its queued steps in order, each before a file is opened. The opening fails if the step does.
 #[derive(Clone, Default)]
 pub struct InterleavedDisk {
     pub inner: MemoryDisk,
     steps: Arc<Mutex<VecDeque<Step>>>,
+    read_step: ReadStep,
 }
+
+struct InterleavedFile(Box<dyn File>, ReadStep);
 
 impl InterleavedDisk {
     /// Queues a step for the next file whose name ends with `suffix`.
@@ -22,6 +27,11 @@ impl InterleavedDisk {
         step: impl FnOnce(&str) -> Result<()> + Send + 'static,
     ) {
         self.steps.lock().unwrap().push_back((suffix, Box::new(step)));
+    }
+
+    /// Runs a step before the next read at this position of a file that is open.
+    pub fn before_read(&self, position: u64, step: impl FnOnce() + Send + 'static) {
+        *self.read_step.lock().unwrap() = Some((position, Box::new(step)));
     }
 }
 
@@ -38,7 +48,7 @@ impl Disk for InterleavedDisk {
         let step = is_due.then(|| steps.pop_front()).flatten();
         drop(steps);
         step.map_or(Ok(()), |(_, step)| step(path))?;
-        self.inner.open(path)
+        Ok(Box::new(InterleavedFile(self.inner.open(path)?, self.read_step.clone())))
     }
 
     fn sector_bytes(&self) -> usize {
@@ -67,5 +77,51 @@ impl Disk for InterleavedDisk {
 
     fn sync_directory(&self, directory: &str) -> Result<()> {
         self.inner.sync_directory(directory)
+    }
+}
+
+impl std::fmt::Debug for InterleavedFile {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl File for InterleavedFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let due = self.1.lock().unwrap().take_if(|(position, _)| *position == offset);
+        due.into_iter().for_each(|(_, step)| step());
+        self.0.read_at(offset, buffer)
+    }
+
+    fn size(&self) -> Result<u64> {
+        self.0.size()
+    }
+
+    fn resize(&self, size: u64) -> Result<()> {
+        self.0.resize(size)
+    }
+
+    fn allocate(&self, range: Range<u64>) -> Result<()> {
+        self.0.allocate(range)
+    }
+
+    fn blank(&self) -> Result<bool> {
+        self.0.blank()
+    }
+
+    fn page_bytes(&self) -> usize {
+        self.0.page_bytes()
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.0.sync()
+    }
+
+    fn drop_cached(&self, from: u64) -> Result<()> {
+        self.0.drop_cached(from)
     }
 }

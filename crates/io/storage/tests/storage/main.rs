@@ -16,6 +16,7 @@ mod logged_sizes;
 mod memory_disk;
 mod read_errors;
 mod real_disk;
+mod spares;
 mod wal_crashes;
 mod wal_damage;
 mod wal_errors;

@@ -24,10 +24,13 @@ pub(super) const CONFIG: EventStoreConfig = EventStoreConfig {
 };
 pub(super) const SOUND: &str = "damage makes a hole, and the disk of events fails in no other way";
 
-pub(super) fn open(disk: &MemoryDisk) -> EventStore {
+pub(super) fn open(disk: &MemoryDisk, reuses_files: bool) -> EventStore {
     let store = EventStore::open(Arc::new(disk.clone()), CONFIG).expect(SOUND);
     // A run must replay from its seed.
     store.set_salt(Some(7));
+    if reuses_files {
+        store.reuse_files();
+    }
     scrub(&store);
     store
 }

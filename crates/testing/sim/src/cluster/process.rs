@@ -355,7 +355,7 @@ impl Cluster {
             event_ages: BTreeMap::new(),
             log,
             checkpointer,
-            events: events::open(&self[host].events_disk),
+            events: events::open(&self[host].events_disk, self.shape.reuses_files),
             deletions: None,
             full_streams: BTreeSet::new(),
             keepers: BTreeMap::new(),
