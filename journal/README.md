@@ -105,6 +105,8 @@ Read these five first:
 | [flat-sub-batches](flat-sub-batches.md) | How does a replica read a sub-batch cheaply, with no larger log? | In place, as operations with fixed heads. The fingerprint stays. | Stands. |
 | [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Stands. |
 | [flat-commands](flat-commands.md) | How are commands, intents, records and locks laid out, so that a replica does little for each? | Fixed layouts that are read in place, and one ring for each. | Stands. |
+| [letters](letters.md) | How do leaders pass a batch's commands to each other cheaply? | A letter is written once, and copied into the log as it came. | Stands. |
+| [watermarks](watermarks.md) | How does home learn that a participant has applied a decision, without an Ack? | Each Vote carries the position of the oldest intent. | Stands. |
 | [waiting-for-memory](waiting-for-memory.md) | Why does everything cost five times what it should? | TLB misses are much of it, so a busy node uses huge pages, and a background thread takes their page faults. | Stands. It reverses a choice in `rounds`. |
 | [stream-quotas](stream-quotas.md) | How is one stream kept from filling the disks? | Each node enforces its share of a quota, through the pressure reports. A stream with none is stopped at half of a crowded disk. | Stands. |
 | [limits](limits.md) | Who refuses writes when a node is nearly full? | The node tells all others, and a batch's home refuses before anything is logged. | Stands. |

@@ -6,21 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use kore_model::{
     Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term, Timestamp,
     UnknownOutcome,
 };
 use kore_partition::{
-    Attempt, CommitTime, DecideResult, Priority, RequestIdPart, SessionId, TxnRecord, Unordered,
-    Vote, rare,
+    Attempt, CommitTime, DecideResult, Priority, SessionId, TxnRecord, Vote, rare,
 };
 use smallvec::SmallVec;
 
 use crate::inflight::{InflightBatch, NextStep, redirect_to_home, response_to_duplicate};
 use crate::resends::ResendPacer;
+use crate::ring::{BatchRing, Slot};
 use crate::session::Session;
-use crate::{BatchPlan, TxnAction, TxnContext};
+use crate::{BatchPlan, TxnContext};
 
 /// Admission control: the most batches, and bytes of batches, in flight. This is about 100 ms of
 /// the hottest partition that we expect. Beyond either limit, a batch is refused as busy.
@@ -47,12 +46,9 @@ const PACED_BATCHES: usize = 16;
 pub(crate) struct Coordinator<C> {
     term: Term,
     last_sequence: u64,
-    /// The batches in flight, by the sequence number of their latest attempt.
-    batches: BTreeMap<u64, Box<InflightBatch<C>>>,
-    /// The same sequence numbers by request ID, so that a retry can join its batch.
-    sequences: Unordered<HashMap<BatchIdentity, u64>>,
-    /// The sequence numbers of the batches that are backing off after a conflict, oldest first.
-    backing_off: BTreeMap<Priority, u64>,
+    batches: BatchRing<C>,
+    /// The attempts of the batches that are backing off after a conflict, oldest batch first.
+    backing_off: BTreeMap<Priority, Attempt>,
     bytes: usize,
     /// What the batches of each of our own partitions count for. Their reads are left out.
     shares: BTreeMap<PartitionId, RaftGroupShare>,
@@ -81,21 +77,12 @@ pub(crate) struct Submission<C> {
     pub deadline: Instant,
 }
 
-/// A request ID's digest and its batch's fingerprint. All copies of a batch have the same. But
-/// only those with the same end may share an attempt, because the end decides whether it runs.
-type BatchIdentity = ([u8; 16], [u8; 8], Option<Timestamp>);
-
-fn identity(id: &RequestIdPart) -> BatchIdentity {
-    (id.digest, id.fingerprint, id.lifetime.end())
-}
-
 impl<C> Coordinator<C> {
     pub fn new(term: Term) -> Self {
         Self {
             term,
             last_sequence: 0,
-            batches: BTreeMap::new(),
-            sequences: Unordered::default(),
+            batches: BatchRing::new(),
             backing_off: BTreeMap::new(),
             bytes: 0,
             shares: BTreeMap::new(),
@@ -129,14 +116,16 @@ impl<C> Coordinator<C> {
         self.batches.len().saturating_sub(self.remote)
     }
 
-    pub fn vote_wait(&self, attempt: Attempt, now: Instant) -> Option<Duration> {
-        self.batches.get(&attempt.sequence).filter(|it| it.attempt == attempt)?.vote_wait(now)
+    /// The sequence number of the next attempt to begin.
+    pub fn next_sequence(&self) -> u64 {
+        self.last_sequence + 1
     }
 
     pub fn is_running(&self, attempt: Attempt) -> bool {
-        self.batches.get(&attempt.sequence).is_some_and(|batch| !batch.is_backing_off())
+        self.batches.find(attempt).is_some_and(|slot| !self.batches[slot].is_backing_off())
     }
 
+    #[inline]
     pub fn submit(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let bytes = submission.plan.bytes;
         if let Err(why) =
@@ -151,7 +140,9 @@ impl<C> Coordinator<C> {
         {
             return cx.reply(submission.caller, response_to_duplicate(duplicate));
         }
-        let Some(submission) = self.join_inflight_copy(submission, cx) else { return };
+        if let Some(copy) = self.inflight_copy(&submission.plan) {
+            return self.join(copy, submission, cx);
+        }
         let plan = &submission.plan;
         let is_shared = cx.state.layout().partitions_per_group() > 1;
         if self.batches.len() >= INFLIGHT_MAX
@@ -165,7 +156,7 @@ impl<C> Coordinator<C> {
         if (self.batches.len() >= INFLIGHT_MAX / 2 || self.bytes >= BYTES_MAX / 2)
             && let Some(late) = self.overdue_participant(plan)
         {
-            return cx.actions.push(TxnAction::Refuse { caller: submission.caller, late });
+            return cx.host.refuse(submission.caller, late);
         }
         self.bytes += plan.bytes;
         let share = self.shares.entry(plan.home_partition).or_default();
@@ -186,7 +177,7 @@ impl<C> Coordinator<C> {
         if (self.remote >= INFLIGHT_MAX / 8 || self.bytes >= BYTES_MAX / 8)
             && let Some(late) = self.overdue_participant(plan)
         {
-            return cx.actions.push(TxnAction::Refuse { caller: submission.caller, late });
+            return cx.host.refuse(submission.caller, late);
         }
         (self.remote, self.bytes) = (self.remote + 1, self.bytes + plan.bytes);
         let session = self.sessions.entry(home).or_insert_with(|| Session::new(home, cx.now));
@@ -195,48 +186,47 @@ impl<C> Coordinator<C> {
     }
 
     pub fn overdue_participant(&self, plan: &BatchPlan) -> Option<RaftGroupId> {
+        if self.overdue_groups.is_empty() {
+            return None;
+        }
         plan.away.iter().map(|away| away.group).find(|it| self.overdue_groups.contains_key(it))
     }
 
     /// Starts as many of the session's batches as its window has room for.
     fn admit(&mut self, home: RaftGroupId, cx: &mut TxnContext<C>) {
         while let Some(submission) = self.session(home).admit(cx.now) {
-            let bytes = submission.plan.bytes;
-            match self.join_inflight_copy(submission, cx) {
-                Some(submission) => {
-                    self.session(home).running += 1;
-                    self.start(submission, cx);
-                }
-                None => (self.remote, self.bytes) = (self.remote - 1, self.bytes - bytes),
+            if let Some(copy) = self.inflight_copy(&submission.plan) {
+                (self.remote, self.bytes) = (self.remote - 1, self.bytes - submission.plan.bytes);
+                self.join(copy, submission, cx);
+            } else {
+                self.session(home).running += 1;
+                self.start(submission, cx);
             }
         }
     }
 
-    /// Adds the caller to a copy of its batch that is already in flight. Returns the submission if
-    /// there is no such copy.
-    fn join_inflight_copy(
-        &mut self,
-        submission: Submission<C>,
-        cx: &mut TxnContext<C>,
-    ) -> Option<Submission<C>> {
-        let in_flight = submission.plan.id.and_then(|id| self.sequences.get(&identity(&id)));
-        let Some(batch) = in_flight.and_then(|sequence| self.batches.get_mut(sequence)) else {
-            return Some(submission);
-        };
+    #[inline]
+    fn inflight_copy(&self, plan: &BatchPlan) -> Option<Slot> {
+        self.batches.find_copy(plan.id()?)
+    }
+
+    /// Adds the caller to a copy of its batch that is already in flight.
+    #[cold]
+    fn join(&mut self, copy: Slot, submission: Submission<C>, cx: &mut TxnContext<C>) {
         rare!("a copy joined its batch in flight");
-        if batch.callers.len() == CALLERS_MAX {
+        let callers = &mut self.batches[copy].callers;
+        if callers.len() == CALLERS_MAX {
             cx.reply(submission.caller, BUSY);
         } else {
-            batch.callers.push((submission.caller, submission.deadline));
+            callers.push((submission.caller, submission.deadline));
         }
-        None
     }
 
     fn start(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let Submission { caller, plan, arrived, deadline } = submission;
-        let first = self.next_attempt(plan.home(), cx);
-        let batch = InflightBatch::new(plan, Priority { arrived, first }, caller, deadline);
-        self.begin(Box::new(batch), first, cx);
+        let priority = Priority { arrived, first: self.next_attempt(plan.home(), cx) };
+        let slot = self.batches.insert(InflightBatch::new(plan, priority, caller, deadline));
+        self.begin(slot, cx);
     }
 
     /// Handles a home's answer to our [`crate::Message::Open`].
@@ -256,11 +246,12 @@ impl<C> Coordinator<C> {
         };
         if session.open(term, id, window, cx.now) {
             rare!("a remote coordinator followed its home to a new term");
-            let batches = self.batches.values_mut().filter(|batch| batch.attempt.home == home);
-            let ended: Vec<_> =
-                batches.map(|batch| (batch.attempt.sequence, batch.end_session(cx))).collect();
-            for (sequence, next) in ended {
-                self.take_step(sequence, next, cx);
+            let mut ended = Vec::new();
+            self.batches.visit(|slot, batch| {
+                ended.extend((batch.attempt.home == home).then(|| (slot, batch.end_session(cx))));
+            });
+            for (slot, next) in ended {
+                self.take_step(slot, next, cx);
             }
         }
         self.admit(home, cx);
@@ -268,7 +259,7 @@ impl<C> Coordinator<C> {
 
     /// Asks for a new session, because home has said that the attempt's term is over.
     pub fn reopen(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
-        if attempt.is_remote() && self.batch_mut(attempt).is_some() {
+        if attempt.is_remote() && self.batches.find(attempt).is_some() {
             self.sessions[&attempt.home].probe(self.term, false, cx);
         }
     }
@@ -283,7 +274,8 @@ impl<C> Coordinator<C> {
         committed: Option<CommitTime>,
         cx: &mut TxnContext<C>,
     ) -> Option<TxnRecord> {
-        let batch = self.batch_mut(attempt).filter(|batch| batch.is_sent())?;
+        let slot = self.batches.find(attempt).filter(|&slot| self.batches[slot].is_sent())?;
+        let batch = &self.batches[slot];
         let record = match &result {
             DecideResult::Final(outcome) => {
                 Some(TxnRecord::resolving(batch.participants(), outcome, committed))
@@ -299,10 +291,11 @@ impl<C> Coordinator<C> {
         if !is_late {
             session.congestion.on_timely_answer(session.running, cx.now);
         }
-        self.on_decide_result(attempt, result, cx);
+        self.take_result(slot, result, cx);
         record.filter(|record| !record.participants.is_empty())
     }
 
+    #[inline]
     pub fn on_vote(
         &mut self,
         attempt: Attempt,
@@ -310,38 +303,48 @@ impl<C> Coordinator<C> {
         vote: Vote,
         cx: &mut TxnContext<C>,
     ) {
-        self.overdue_groups.remove(&from);
-        self.resends.on_vote(from);
-        let room = BYTES_MAX - self.bytes;
-        if let Some(batch) = self.batch_mut(attempt) {
-            let before = batch.read_bytes;
-            let next = batch.on_vote(from, vote, room, cx);
-            self.bytes += batch.read_bytes - before;
-            self.take_step(attempt.sequence, next, cx);
+        if !self.overdue_groups.is_empty() {
+            self.overdue_groups.remove(&from);
         }
+        self.resends.on_vote(from);
+        let Some(slot) = self.batches.find(attempt) else { return };
+        let (room, in_flight) = (BYTES_MAX - self.bytes, self.own_batches());
+        let batch = &mut self.batches[slot];
+        if let Some(wait) = batch.vote_wait(cx.now) {
+            cx.host.on_vote(wait, in_flight);
+        }
+        let before = batch.read_bytes;
+        let next = batch.on_vote(from, vote, room, cx);
+        self.bytes += batch.read_bytes - before;
+        self.take_step(slot, next, cx);
     }
 
     pub fn on_no_room(&mut self, attempt: Attempt, from: RaftGroupId, cx: &mut TxnContext<C>) {
         self.overdue_groups.remove(&from);
-        if let Some(batch) = self.batch_mut(attempt) {
-            let next = batch.on_no_room(from, cx);
-            self.take_step(attempt.sequence, next, cx);
+        if let Some(slot) = self.batches.find(attempt) {
+            let next = self.batches[slot].on_no_room(from, cx);
+            self.take_step(slot, next, cx);
         }
     }
 
+    #[inline]
     pub fn on_decide_result(
         &mut self,
         attempt: Attempt,
         result: DecideResult,
         cx: &mut TxnContext<C>,
     ) {
-        if let Some(batch) = self.batch_mut(attempt) {
-            let next = batch.on_decide_result(result, cx);
-            let is_over = matches!(next, NextStep::Answer(_));
-            self.take_step(attempt.sequence, next, cx);
-            if is_over {
-                self.retry_oldest(cx);
-            }
+        if let Some(slot) = self.batches.find(attempt) {
+            self.take_result(slot, result, cx);
+        }
+    }
+
+    fn take_result(&mut self, slot: Slot, result: DecideResult, cx: &mut TxnContext<C>) {
+        let next = self.batches[slot].on_decide_result(result, cx);
+        let is_over = matches!(next, NextStep::Answer(_));
+        self.take_step(slot, next, cx);
+        if is_over && !self.backing_off.is_empty() {
+            self.retry_oldest(cx);
         }
     }
 
@@ -349,7 +352,8 @@ impl<C> Coordinator<C> {
     /// batches could otherwise overtake it for ever.
     fn retry_oldest(&mut self, cx: &mut TxnContext<C>) {
         if let Some((_, oldest)) = self.backing_off.pop_first() {
-            self.take_step(oldest, NextStep::Retry, cx);
+            let slot = self.batches.find(oldest).expect("the batch is in flight");
+            self.take_step(slot, NextStep::Retry, cx);
         }
     }
 
@@ -359,7 +363,7 @@ impl<C> Coordinator<C> {
         let (now, mut steps) = (cx.now, Vec::new());
         self.overdue_groups.retain(|_, seen| now < *seen + OVERDUE_MEMORY);
         let has_few = self.batches.len() < PACED_BATCHES;
-        for (&sequence, batch) in &mut self.batches {
+        self.batches.visit(|slot, batch| {
             self.overdue_groups.extend(batch.overdue(now).map(|late| (late, now)));
             if let Some(session) = self.sessions.get_mut(&batch.attempt.home) {
                 session.running -= u32::from(batch.leave_window(now));
@@ -370,11 +374,8 @@ impl<C> Coordinator<C> {
             if !batch.is_irrevocable() && batch.callers.iter().all(|(_, deadline)| *deadline <= now)
             {
                 batch.abort_attempt(cx);
-                steps.push((
-                    sequence,
-                    NextStep::Answer(Response::NotAttempted(batch.blocked_reason())),
-                ));
-                continue;
+                let refusal = Response::NotAttempted(batch.blocked_reason());
+                return steps.push((slot, NextStep::Answer(refusal)));
             }
             while let Some(late) = batch.callers.iter().position(|(_, deadline)| *deadline <= now) {
                 cx.reply(
@@ -382,15 +383,17 @@ impl<C> Coordinator<C> {
                     Response::Unknown(UnknownOutcome::TimedOut),
                 );
             }
+            let sequence = batch.attempt.sequence;
             match batch.tick(|late| has_few || self.resends.take(late, sequence, now), cx) {
                 NextStep::Continue => {}
-                next => steps.push((sequence, next)),
+                next => steps.push((slot, next)),
             }
-        }
+        });
         self.resends.end_tick(now);
-        for (sequence, next) in steps {
-            self.take_step(sequence, next, cx);
+        for (slot, next) in steps {
+            self.take_step(slot, next, cx);
         }
+        self.batches.trim();
         for home in self.sessions.keys().copied().collect::<SmallVec<[_; 8]>>() {
             self.admit(home, cx);
             let term = self.term;
@@ -408,42 +411,47 @@ impl<C> Coordinator<C> {
         if !exceeds_quarter(self.batches.len(), self.bytes) {
             return;
         }
-        let mut waiting: Vec<_> =
-            self.batches.values().filter(|batch| batch.waits_for_lock()).collect();
-        waiting.sort_unstable_by_key(|batch| batch.priority);
         let (mut bytes, mut shed) = (0, Vec::new());
-        for (older, batch) in waiting.into_iter().enumerate() {
+        for (older, slot) in self.oldest_first(InflightBatch::waits_for_lock).enumerate() {
+            let batch = &self.batches[slot];
             if exceeds_quarter(older, bytes) {
                 batch.abort_attempt(cx);
-                shed.push(batch.attempt.sequence);
+                shed.push(slot);
             }
             bytes += batch.plan.bytes + batch.read_bytes;
         }
-        for sequence in shed {
-            self.take_step(sequence, NextStep::Answer(BUSY), cx);
-        }
+        shed.into_iter().for_each(|slot| self.answer(slot, BUSY, cx));
+    }
+
+    fn oldest_first(
+        &self,
+        is_selected: impl Fn(&InflightBatch<C>) -> bool,
+    ) -> std::vec::IntoIter<Slot> {
+        let mut slots: Vec<_> =
+            self.batches.slots().filter(|&it| is_selected(&self.batches[it])).collect();
+        slots.sort_unstable_by_key(|&it| self.batches[it].priority);
+        slots.into_iter()
     }
 
     /// Sheds the youngest batches that are stuck, so that the rest take about `room` bytes. The oldest
     /// always stays, and so shows when the outage is over.
     pub fn shed_stuck(&mut self, room: usize, cx: &mut TxnContext<C>) {
-        let mut stuck: Vec<_> = self.batches.values().filter(|it| it.is_stuck(cx.now)).collect();
-        stuck.sort_unstable_by_key(|batch| batch.priority);
         let (mut bytes, mut shed) = (0, Vec::new());
-        for batch in stuck {
+        for slot in self.oldest_first(|it| it.is_stuck(cx.now)) {
+            let batch = &self.batches[slot];
             if bytes > room {
                 batch.abort_attempt(cx);
-                shed.push((batch.attempt.sequence, batch.blocked_reason()));
+                shed.push((slot, batch.blocked_reason()));
             }
             bytes += batch.plan.bytes + batch.read_bytes;
         }
-        for (sequence, reason) in shed {
-            self.take_step(sequence, NextStep::Answer(Response::NotAttempted(reason)), cx);
+        for (slot, reason) in shed {
+            self.answer(slot, Response::NotAttempted(reason), cx);
         }
     }
 
     pub fn on_leader_changes(&self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
-        self.batches.values().for_each(|batch| batch.resend_prepares_to(moved, cx));
+        self.batches.slots().for_each(|slot| self.batches[slot].resend_prepares_to(moved, cx));
         for session in moved.iter().filter_map(|home| self.sessions.get(home)) {
             session.probe(self.term, false, cx);
         }
@@ -451,12 +459,12 @@ impl<C> Coordinator<C> {
 
     /// Answers every caller at the end of the term. A batch whose Decide may commit has an unknown
     /// outcome, and the rest were not attempted.
-    pub fn resign(self, leader: Option<NodeId>, cx: &mut TxnContext<C>) {
+    pub fn resign(mut self, leader: Option<NodeId>, cx: &mut TxnContext<C>) {
         let not_leader = Response::NotAttempted(NotAttempted::not_leader(cx.state.id(), leader));
         for mut session in self.sessions.into_values() {
             session.refuse_all(&not_leader, cx);
         }
-        for batch in self.batches.into_values() {
+        self.batches.visit(|_, batch| {
             let response = if batch.is_irrevocable() {
                 rare!("a leader resigned with a batch in its log");
                 INTERRUPTED
@@ -464,19 +472,8 @@ impl<C> Coordinator<C> {
                 batch.abort_attempt(cx);
                 not_leader.clone()
             };
-            reply_to_all(*batch, response, cx);
-        }
-    }
-
-    /// The batch whose current attempt this is.
-    fn batch_mut(&mut self, attempt: Attempt) -> Option<&mut Box<InflightBatch<C>>> {
-        self.batches.get_mut(&attempt.sequence).filter(|batch| batch.attempt == attempt)
-    }
-
-    fn take(&mut self, sequence: u64) -> Box<InflightBatch<C>> {
-        let batch = self.batches.remove(&sequence).expect("the batch is in flight");
-        self.backing_off.remove(&batch.priority);
-        batch
+            reply_to_all(batch, response, cx);
+        });
     }
 
     fn session(&mut self, home: RaftGroupId) -> &mut Session<C> {
@@ -493,81 +490,89 @@ impl<C> Coordinator<C> {
         }
     }
 
-    fn begin(
-        &mut self,
-        mut batch: Box<InflightBatch<C>>,
-        attempt: Attempt,
-        cx: &mut TxnContext<C>,
-    ) {
-        let is_crowded = self.backing_off.len() >= CROWDED_BATCHES;
-        let next = if is_crowded && batch.would_die_at_home(attempt, cx) {
-            batch.skip(attempt, cx.now)
+    /// Begins the batch's new attempt.
+    fn begin(&mut self, slot: Slot, cx: &mut TxnContext<C>) {
+        let batch = &mut self.batches[slot];
+        if self.backing_off.len() >= CROWDED_BATCHES && batch.would_die_at_home(cx) {
+            let next = batch.skip(cx.now);
+            self.take_step(slot, next, cx);
         } else {
-            batch.begin(attempt, cx);
-            NextStep::Continue
-        };
-        self.sequences.extend(batch.plan.id.map(|id| (identity(&id), attempt.sequence)));
-        self.batches.insert(attempt.sequence, batch);
-        self.take_step(attempt.sequence, next, cx);
+            batch.begin(cx);
+        }
     }
 
     /// Does what a batch has asked for.
-    fn take_step(&mut self, sequence: u64, next: NextStep, cx: &mut TxnContext<C>) {
+    #[inline(always)]
+    fn take_step(&mut self, slot: Slot, next: NextStep, cx: &mut TxnContext<C>) {
         match next {
             NextStep::Continue => {}
             NextStep::BackOff => {
-                self.backing_off.insert(self.batches[&sequence].priority, sequence);
+                self.backing_off.insert(self.batches[slot].priority, self.batches[slot].attempt);
             }
+            NextStep::Retry => self.retry(slot, cx),
+            NextStep::Send => {
+                let attempt = self.batches[slot].attempt;
+                let serial = self.session(attempt.home).next_serial(attempt);
+                let floor = self.batches.floor().expect("this batch is in flight");
+                self.batches[slot].send_decide(serial, floor, cx);
+            }
+            NextStep::Answer(response) => self.answer(slot, response, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn retry(&mut self, slot: Slot, cx: &mut TxnContext<C>) {
+        let batch = &mut self.batches[slot];
+        let home = batch.plan.home();
+        if cx.state.is_fenced() {
             // An earlier copy may have committed, so home must look its ID up before it refuses the batch.
-            NextStep::Retry if cx.state.is_fenced() => {
-                let plan = &self.batches[&sequence].plan;
-                let why = match plan.id {
-                    Some(_) => NotAttempted::not_leader(plan.home(), None),
-                    None => kore_model::FenceChange::refusal(),
-                };
-                self.take_step(sequence, NextStep::Answer(Response::NotAttempted(why)), cx);
-            }
-            NextStep::Retry => {
-                let mut batch = self.take(sequence);
-                self.bytes -= std::mem::take(&mut batch.read_bytes);
-                let attempt = self.next_attempt(batch.plan.home(), cx);
-                self.begin(batch, attempt, cx);
-            }
-            NextStep::Send(decide) => {
-                let (&floor, _) = self.batches.first_key_value().expect("this batch is in flight");
-                self.session(decide.attempt.home).send(decide, floor, cx);
-            }
-            NextStep::Answer(response) => {
-                let batch = self.take(sequence);
-                self.bytes -= batch.plan.bytes + batch.read_bytes;
-                if let Some(share) = self.shares.get_mut(&batch.plan.home_partition) {
-                    (share.batches, share.bytes) =
-                        (share.batches - 1, share.bytes - batch.plan.bytes);
-                }
-                if let Some(id) = &batch.plan.id {
-                    self.sequences.remove(&identity(id));
-                }
-                let (attempt, was_in_window) = (batch.attempt, batch.is_in_window);
-                reply_to_all(*batch, response, cx);
-                if attempt.is_remote() {
-                    self.remote -= 1;
-                    self.session(attempt.home).running -= u32::from(was_in_window);
-                    self.admit(attempt.home, cx);
-                }
-            }
+            let why = match batch.plan.id {
+                Some(_) => NotAttempted::not_leader(home, None),
+                None => kore_model::FenceChange::refusal(),
+            };
+            return self.answer(slot, Response::NotAttempted(why), cx);
+        }
+        self.backing_off.remove(&batch.priority);
+        self.bytes -= std::mem::take(&mut batch.read_bytes);
+        let attempt = self.next_attempt(home, cx);
+        self.batches.renumber(slot, attempt);
+        self.begin(slot, cx);
+    }
+
+    /// Ends the batch.
+    fn answer(&mut self, slot: Slot, response: Response, cx: &mut TxnContext<C>) {
+        let batch = &mut self.batches[slot];
+        let (attempt, was_in_window) = (batch.attempt, batch.is_in_window);
+        if !self.backing_off.is_empty() {
+            self.backing_off.remove(&batch.priority);
+        }
+        self.bytes -= batch.plan.bytes + batch.read_bytes;
+        if let Some(share) = self.shares.get_mut(&batch.plan.home_partition) {
+            (share.batches, share.bytes) = (share.batches - 1, share.bytes - batch.plan.bytes);
+        }
+        reply_to_all(batch, response, cx);
+        self.batches.remove(slot);
+        if attempt.is_remote() {
+            self.remote -= 1;
+            self.session(attempt.home).running -= u32::from(was_in_window);
+            self.admit(attempt.home, cx);
         }
     }
 }
 
-fn reply_to_all<C>(batch: InflightBatch<C>, response: Response, cx: &mut TxnContext<C>) {
+#[inline]
+fn reply_to_all<C>(batch: &mut InflightBatch<C>, response: Response, cx: &mut TxnContext<C>) {
     let is_not_attempted = matches!(response, Response::NotAttempted(_));
     let response = if is_not_attempted && batch.is_in_doubt { INTERRUPTED } else { response };
-    let responses = std::iter::repeat_n(response, batch.callers.len());
-    for (nth, ((caller, _), response)) in batch.callers.into_iter().zip(responses).enumerate() {
-        match response {
-            // The copies that joined the batch changed nothing themselves.
-            Response::Final(outcome) if nth > 0 => cx.reply(caller, Response::Replayed(outcome)),
-            response => cx.reply(caller, response),
-        }
+    // The copies that joined the batch changed nothing themselves.
+    let for_copies = (batch.callers.len() > 1).then(|| match response.clone() {
+        Response::Final(outcome) => Response::Replayed(outcome),
+        other => other,
+    });
+    if !batch.callers.is_empty() {
+        cx.reply(batch.callers.remove(0).0, response);
+    }
+    if let Some(response) = for_copies {
+        batch.callers.drain(..).for_each(|(caller, _)| cx.reply(caller, response.clone()));
     }
 }

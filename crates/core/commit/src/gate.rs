@@ -13,9 +13,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
 use kore_model::{AbortReason, RaftGroupId, Term};
-use kore_partition::{Attempt, Decide, DecideResult, RaftGroupCommand, SessionId, Unordered, rare};
+use kore_partition::{
+    Attempt, DecideCommand, DecideResult, SessionId, SubBatchRef, Unordered, rare,
+};
 
-use crate::{Message, TxnContext};
+use crate::{CommandKind, DecideHead, Message, TxnContext};
 
 /// The most batches that all remote coordinators together may have in flight. At 75,000 a second,
 /// each may then take 400 ms. Under overload, this bounds the queue at home.
@@ -87,18 +89,25 @@ impl DecideGate {
 
     /// Proposes a remote coordinator's Decide. One that may be a duplicate is dropped, and gets no
     /// result.
-    pub fn propose<C>(&mut self, decide: Decide, serial: u64, floor: u64, cx: &mut TxnContext<C>) {
+    pub fn propose<C>(
+        &mut self,
+        DecideHead { serial, floor, partition }: DecideHead,
+        decide: &DecideCommand,
+        sub_batch: &SubBatchRef,
+        command: &[u8],
+        cx: &mut TxnContext<C>,
+    ) {
         let attempt = decide.attempt;
         if attempt.term < self.term {
             return cx.send(attempt.coordinator(), Message::Reopen { attempt });
         }
         let is_ours = (attempt.home, attempt.term) == (cx.state.id(), self.term)
-            && !decide.participants.iter().any(|participant| participant.has_events);
+            && !decide.voters.iter().any(|voter| voter.participant().has_events);
         let has_room = self.deciding < DECIDING_MAX;
         // The coordinator may have been deposed, and have a map from before the name was made again.
         // After a few conflicts it sends its caller here.
-        let meets_drop = matches!(decide.votes, Err(AbortReason::Dropped))
-            || cx.state.dropped_part_of(&decide.sub_batch).is_some();
+        let meets_drop = (!decide.is_plain() && decide.votes() == Some(Err(AbortReason::Dropped)))
+            || cx.state.dropped_part_of(sub_batch).is_some();
         let Some(remote) = self.remote(attempt).filter(|_| is_ours) else {
             return rare!("a remote Decide outlived its session");
         };
@@ -109,7 +118,9 @@ impl DecideGate {
         if has_room && !meets_drop && remote.is_open(attempt.sequence) {
             remote.deciding.push_back(attempt);
             self.deciding += 1;
-            cx.propose(RaftGroupCommand::Decide(decide));
+            let (kind, check) =
+                (CommandKind::Decide(Some(partition)), cx.host.check_since_begun(attempt));
+            cx.host.log(kind, check, &|out| out.extend_from_slice(command));
         } else {
             rare!("a remote Decide came after its attempt was aborted");
             self.answer(attempt, DecideResult::Conflict, cx);
@@ -131,7 +142,7 @@ impl DecideGate {
 
     fn answer<C>(&self, attempt: Attempt, result: DecideResult, cx: &mut TxnContext<C>) {
         let window = self.window();
-        let committed = cx.state.record(attempt).and_then(|record| record.committed);
+        let committed = matches!(result, DecideResult::Final(_)).then(|| cx.state.commit_time());
         cx.send(attempt.coordinator(), Message::Decided { attempt, result, window, committed });
     }
 

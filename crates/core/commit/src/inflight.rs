@@ -11,16 +11,21 @@ use kore_model::{
     AbortReason, Instant, Invalid, NotAttempted, RaftGroupId, Response, UnknownOutcome,
 };
 use kore_partition::{
-    Attempt, Decide, DecideResult, Decision, Duplicate, IdLifetime, PartResults, Participant,
-    Participants, Priority, RaftGroupCommand, SubBatch, Vote, rare,
+    ApplyPosition, Attempt, DecideCommand, DecideResult, Decision, Duplicate, IdLifetime,
+    PartResults, Participant, Participants, PlainWrites, Priority, SubBatch, SubBatchRef, Vote,
+    Voter, rare,
 };
 use smallvec::SmallVec;
 
 use crate::congestion::LATE_AFTER;
 use crate::coordinator::{BUSY, INTERRUPTED};
-use crate::message::ResendTimer;
+use crate::letter::write_prepare;
 use crate::plan::SubBatchMeta;
-use crate::{BatchPlan, Message, TxnAction, TxnContext};
+use crate::resends::ResendTimer;
+use crate::{
+    BatchPlan, CommandKind, DecideHead, Delivery, LETTER_PAYLOAD_MAX, Message, TimeCheck,
+    TxnContext,
+};
 
 /// How long an attempt may hold locks on some Raft groups while it waits for another. It doubles
 /// with each timeout, so that a slow cluster still commits.
@@ -54,9 +59,12 @@ pub(crate) struct InflightBatch<C> {
     pub read_bytes: usize,
     pub priority: Priority,
     stage: Stage,
-    /// This attempt's votes, in the order of `plan.away`. A conflict stands for a participant that
-    /// had no room for its reads.
-    votes: SmallVec<[Option<Vote>; 2]>,
+    /// The check of our time that began with this attempt, and for which its Decide waits.
+    check: TimeCheck,
+    /// This attempt's votes, in the order of `plan.away`.
+    ballots: SmallVec<[Ballot; 2]>,
+    /// What those votes have said beyond their ballots.
+    tally: Option<Box<Tally>>,
     /// An earlier attempt may have committed, so the caller must not be told "not attempted".
     pub is_in_doubt: bool,
     /// Whether it counts against the window of a session with a remote home.
@@ -74,13 +82,32 @@ pub(crate) struct InflightBatch<C> {
     doubtful: Option<RaftGroupId>,
 }
 
+/// What one participant has answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Ballot {
+    Awaited,
+    /// It had no room for its reads.
+    NoRoom,
+    Yes(ApplyPosition, PlainWrites),
+    /// It has an intent only if it has the request ID.
+    No(Option<ApplyPosition>),
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Tally {
+    /// The results that are not plain.
+    results: PartResults,
+    /// The first of `plan.away` that voted against, and why. The attempt can then only abort.
+    against: Option<(usize, AbortReason)>,
+}
+
 /// How far the current attempt has got.
 #[derive(Clone, Debug, Hash)]
 enum Stage {
     /// There is no current attempt.
     Backoff { until: Instant },
     /// The Prepares have been sent.
-    Voting { resend_timer: ResendTimer, until: Instant },
+    Voting { resend_timer: ResendTimer, since: Instant },
     /// The Decide has been proposed to our own log.
     Deciding,
     /// The Decide has been sent to home.
@@ -100,21 +127,24 @@ pub(crate) enum NextStep {
     /// It has met repeated conflicts, and will ask for another attempt after its backoff.
     BackOff,
     /// Send its Decide to home, through the session.
-    Send(Box<Decide>),
+    Send,
     /// It is finished. Send this to all its callers.
     Answer(Response),
 }
 
 impl<C> InflightBatch<C> {
+    #[inline(always)]
     pub fn new(plan: BatchPlan, priority: Priority, caller: C, deadline: Instant) -> Self {
         Self {
             plan,
-            callers: smallvec::smallvec![(caller, deadline)],
+            callers: SmallVec::from_buf([(caller, deadline)]),
             attempt: priority.first,
             read_bytes: 0,
             priority,
             stage: Stage::Backoff { until: Instant::default() },
-            votes: SmallVec::new(),
+            check: TimeCheck::default(),
+            ballots: SmallVec::new(),
+            tally: None,
             is_in_doubt: false,
             is_in_window: priority.first.is_remote(),
             conflicts: 0,
@@ -150,8 +180,8 @@ impl<C> InflightBatch<C> {
 
     /// How long this attempt has waited for votes, if it still does.
     pub fn vote_wait(&self, now: Instant) -> Option<Duration> {
-        let Stage::Voting { until, .. } = self.stage else { return None };
-        Some(now + self.vote_timeout() - until)
+        let Stage::Voting { since, .. } = self.stage else { return None };
+        Some(now - since)
     }
 
     /// Whether it waits for home's answer to its Decide.
@@ -168,134 +198,161 @@ impl<C> InflightBatch<C> {
         matches!(self.stage, Stage::Backoff { .. })
     }
 
-    /// Whether an attempt begun now could only lose a conflict for one of home's locks.
-    pub fn would_die_at_home(&self, attempt: Attempt, cx: &TxnContext<C>) -> bool {
-        let own = self.sub_batch(&self.plan.own);
-        !attempt.is_remote() && cx.state.would_die(attempt, self.priority, &own, |_| true)
+    /// Whether its new attempt could only lose a conflict for one of home's locks.
+    pub fn would_die_at_home(&self, cx: &TxnContext<C>) -> bool {
+        let would_die =
+            |own: &SubBatchRef| cx.state.would_die(self.attempt, self.priority, own, |_| true);
+        !self.attempt.is_remote() && would_die(&self.sub_batch(&self.plan.own).open())
     }
 
-    /// Backs off in place of an attempt, and so sends and logs nothing.
-    pub fn skip(&mut self, attempt: Attempt, now: Instant) -> NextStep {
+    /// Backs off in place of its new attempt, and so sends and logs nothing.
+    pub fn skip(&mut self, now: Instant) -> NextStep {
         rare!("a doomed attempt was skipped");
-        self.attempt = attempt;
         self.count_conflict(now);
         self.back_off(now)
     }
 
-    /// Begins an attempt. A batch on one Raft group needs no votes, so its Decide is proposed at
+    /// Begins its new attempt. A batch on one Raft group needs no votes, so its Decide is proposed at
     /// once.
-    pub fn begin(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
-        self.attempt = attempt;
+    #[inline]
+    pub fn begin(&mut self, cx: &mut TxnContext<C>) {
         if self.plan.away.is_empty() {
             return self.propose(cx);
         }
-        self.votes.clear();
-        self.votes.resize_with(self.plan.away.len(), || None);
-        let (resend_timer, until) = (ResendTimer::new(cx.now), cx.now + self.vote_timeout());
-        self.stage = Stage::Voting { resend_timer, until };
+        if self.attempt.is_remote() {
+            cx.host.announce(self.attempt);
+        } else {
+            self.check = cx.host.check_time();
+        }
+        self.tally = None;
+        self.ballots.clear();
+        self.plan.away.iter().for_each(|_| self.ballots.push(Ballot::Awaited));
+        self.stage = Stage::Voting { resend_timer: ResendTimer::new(cx.now), since: cx.now };
         self.send_prepares(false, cx);
     }
 
     /// Counts a vote. The values that it read are held here and go into the Decide, so they must
     /// fit in `room` bytes.
+    #[inline]
     pub fn on_vote(
         &mut self,
         from: RaftGroupId,
-        mut vote: Vote,
+        vote: Vote,
         room: usize,
         cx: &mut TxnContext<C>,
     ) -> NextStep {
         let Some(index) = self.awaited_vote(from) else { return NextStep::Continue };
-        if let Vote::Yes { position, ref results } = vote {
-            let read = results.read_bytes();
-            if self.read_bytes + read > self.plan.read_bytes_max {
-                let position = self.plan.away[index].has_id.then_some(position);
-                vote = Vote::No { position, reason: AbortReason::ReadsTooLarge };
-            } else if read > room {
-                self.abort_attempt(cx);
-                return NextStep::Answer(BUSY);
-            } else {
-                self.read_bytes += read;
-            }
-        }
-        if let (Vote::Conflict, Some(refusal)) = (&vote, &self.plan.refusal) {
-            return NextStep::Answer(Response::NotAttempted((**refusal).clone()));
-        }
-        let slot = &mut self.votes[index];
-        match vote {
-            Vote::Conflict => return self.on_conflict(cx),
+        self.ballots[index] = match vote {
+            Vote::Yes { position, results } => match results.as_plain(position) {
+                Some(writes) => Ballot::Yes(position, writes),
+                None if self.read_bytes + results.read_bytes() > self.plan.read_bytes_max => {
+                    let position = self.plan.away[index].has_id.then_some(position);
+                    self.count_against(index, position, AbortReason::ReadsTooLarge)
+                }
+                None if results.read_bytes() > room => {
+                    self.abort_attempt(cx);
+                    return NextStep::Answer(BUSY);
+                }
+                None => {
+                    self.read_bytes += results.read_bytes();
+                    self.tally.get_or_insert_default().results.merge(&results);
+                    Ballot::Yes(position, PlainWrites::default())
+                }
+            },
+            Vote::No { position, reason } => self.count_against(index, position, reason),
+            Vote::Conflict => match &self.plan.refusal {
+                Some(refusal) => {
+                    return NextStep::Answer(Response::NotAttempted((**refusal).clone()));
+                }
+                None => return self.on_conflict(cx),
+            },
             Vote::InDoubt => return self.on_doubt(from, cx),
             Vote::Duplicate(duplicate) => return self.on_duplicate(duplicate, cx),
-            Vote::Yes { .. } | Vote::No { .. } => *slot = Some(vote),
-        }
+        };
         self.count_votes(cx)
+    }
+
+    #[cold]
+    fn count_against(
+        &mut self,
+        index: usize,
+        position: Option<ApplyPosition>,
+        reason: AbortReason,
+    ) -> Ballot {
+        let against = &mut self.tally.get_or_insert_default().against;
+        if against.as_ref().is_none_or(|&(first, _)| index < first) {
+            *against = Some((index, reason));
+        }
+        Ballot::No(position)
     }
 
     /// Handles a participant that had no room for what it would read. That ends the attempt only
     /// once the others have voted, since one of them may abort the batch.
     pub fn on_no_room(&mut self, from: RaftGroupId, cx: &mut TxnContext<C>) -> NextStep {
         let Some(index) = self.awaited_vote(from) else { return NextStep::Continue };
-        self.votes[index] = Some(Vote::Conflict);
+        self.ballots[index] = Ballot::NoRoom;
         self.count_votes(cx)
     }
 
-    /// The participant's place in `votes`, if its vote is still wanted.
+    /// The participant's place in `ballots`, if its vote is still wanted.
+    #[inline]
     fn awaited_vote(&self, from: RaftGroupId) -> Option<usize> {
         let Stage::Voting { .. } = self.stage else { return None };
         let index = self.plan.away.binary_search_by_key(&from, |away| away.group);
-        index.ok().filter(|&at| self.votes[at].is_none())
+        index.ok().filter(|&at| matches!(self.ballots[at], Ballot::Awaited))
     }
 
-    /// The reason of the first vote against. The attempt can then only abort.
     fn abort_reason(&self) -> Option<&AbortReason> {
-        self.votes.iter().flatten().find_map(|vote| match vote {
-            Vote::No { reason, .. } => Some(reason),
-            _ => None,
-        })
+        self.tally.as_ref()?.against.as_ref().map(|(_, reason)| reason)
     }
 
     /// Does without the participants that had no room, if the batch aborts anyway. Returns false if
     /// the attempt cannot be decided without them.
+    #[cold]
     fn settle_missing_reads(&mut self) -> bool {
-        let reason = self.abort_reason().cloned();
-        for (away, vote) in self.plan.away.iter().zip(&mut self.votes) {
-            if matches!(vote, Some(Vote::Conflict)) {
-                let Some(reason) = reason.clone() else { return false };
+        let aborts = self.abort_reason().is_some();
+        for (away, ballot) in self.plan.away.iter().zip(&mut self.ballots) {
+            if aborts && *ballot == Ballot::NoRoom {
                 // Rules 4 and 5: the Raft group of the request ID must still vote. It is asked
                 // again, for the ID alone.
-                *vote = (!away.has_id).then_some(Vote::No { position: None, reason });
+                *ballot = if away.has_id { Ballot::Awaited } else { Ballot::No(None) };
             }
         }
-        true
+        aborts
     }
 
     fn count_votes(&mut self, cx: &mut TxnContext<C>) -> NextStep {
+        let is_awaited = |it: &Ballot| matches!(it, Ballot::Awaited);
         // Rule 4: even after a No, wait for the other votes. The Raft group of the request ID may
         // yet report a duplicate, which takes precedence.
-        if self.votes.iter().all(Option::is_some) {
-            self.suspect = None;
+        if self.ballots.iter().any(is_awaited) {
+            if self.suspect.take().is_some() {
+                if let Stage::Voting { since, .. } = &mut self.stage {
+                    *since = cx.now;
+                }
+                self.send_prepares(false, cx);
+            }
+            return NextStep::Continue;
+        }
+        self.suspect = None;
+        if self.ballots.iter().any(|it| matches!(it, Ballot::NoRoom)) {
             if !self.settle_missing_reads() {
                 return self.on_conflict(cx);
             }
-            if self.votes.iter().any(Option::is_none) {
+            if self.ballots.iter().any(is_awaited) {
                 self.send_prepares(false, cx);
                 return NextStep::Continue;
             }
-            if self.attempt.is_remote() {
-                self.stage = Stage::Sent { until: cx.now + DECIDE_TIMEOUT };
-                return NextStep::Send(self.build_decide().into());
-            }
-            self.propose(cx);
-        } else if self.suspect.take().is_some() {
-            let vote_timeout = self.vote_timeout();
-            if let Stage::Voting { until, .. } = &mut self.stage {
-                *until = cx.now + vote_timeout;
-            }
-            self.send_prepares(false, cx);
         }
+        if self.attempt.is_remote() {
+            self.stage = Stage::Sent { until: cx.now + DECIDE_TIMEOUT };
+            return NextStep::Send;
+        }
+        self.propose(cx);
         NextStep::Continue
     }
 
+    #[inline]
     pub fn on_decide_result(&mut self, result: DecideResult, cx: &mut TxnContext<C>) -> NextStep {
         match (std::mem::replace(&mut self.stage, Stage::AwaitingOffsets), result) {
             (_, DecideResult::Final(outcome)) => {
@@ -330,7 +387,9 @@ impl<C> InflightBatch<C> {
                 rare!("a remote Decide got no answer");
                 return NextStep::Answer(INTERRUPTED);
             }
-            Stage::Voting { until, .. } if cx.now >= *until && holds_keys_elsewhere => {
+            Stage::Voting { since, .. }
+                if self.has_timed_out(*since, cx.now) && holds_keys_elsewhere =>
+            {
                 rare!("a vote did not come in time");
                 (self.suspect, self.timeouts) = (self.missing_vote(), self.timeouts + 1);
                 self.abort_attempt(cx);
@@ -399,8 +458,8 @@ impl<C> InflightBatch<C> {
 
     /// A participant whose vote is overdue.
     pub fn overdue(&self, now: Instant) -> Option<RaftGroupId> {
-        let Stage::Voting { until, .. } = self.stage else { return None };
-        if now >= until { self.missing_vote() } else { self.suspect }
+        let Stage::Voting { since, .. } = self.stage else { return None };
+        if self.has_timed_out(since, now) { self.missing_vote() } else { self.suspect }
     }
 
     /// Tells the attempt's Raft groups to drop its intents. If a message is lost, the participant's
@@ -424,21 +483,38 @@ impl<C> InflightBatch<C> {
         is_resend: bool,
         cx: &mut TxnContext<C>,
     ) {
-        for (away, vote) in self.plan.away.iter().zip(&self.votes) {
+        let (attempt, priority) = (self.attempt, self.priority);
+        for (away, ballot) in self.plan.away.iter().zip(&self.ballots) {
             let is_asked = self.suspect.is_none_or(|suspect| suspect == away.group);
-            if vote.is_none() && is_asked && is_selected(away.group) {
-                let (attempt, priority) = (self.attempt, self.priority);
-                let message = match self.plan.id.filter(|_| self.plan.refusal.is_some()) {
-                    Some(id) => Message::LookUp { attempt, id },
-                    None if away.has_id && self.abort_reason().is_some() => {
-                        let sub_batch = SubBatch::id_only(self.plan.id);
-                        Message::Prepare { attempt, priority, sub_batch }
-                    }
-                    None => Message::Prepare { attempt, priority, sub_batch: self.sub_batch(away) },
-                };
-                cx.actions.push(TxnAction::Send { to: away.group, message, is_resend });
+            if !(matches!(ballot, Ballot::Awaited) && is_asked && is_selected(away.group)) {
+                continue;
+            }
+            if let Some(id) = self.plan.refusal.as_ref().and(self.plan.id) {
+                cx.host.send(away.group, Message::LookUp { attempt, id }, is_resend);
+                continue;
+            }
+            let (changed, planned) = (self.changed_sub_batch(away), self.plan.sub_batch_ref(away));
+            if changed.is_some() || planned.as_bytes().len() > LETTER_PAYLOAD_MAX {
+                let sub_batch = changed.unwrap_or_else(|| self.plan.sub_batch(away));
+                let prepare = Message::Prepare { attempt, priority, sub_batch };
+                cx.host.send(away.group, prepare, is_resend);
+            } else {
+                let delivery = if is_resend { Delivery::Resent } else { Delivery::Awaited };
+                cx.host.post(away.group, delivery, &|out| {
+                    write_prepare(attempt, priority, &planned, out);
+                });
             }
         }
+    }
+
+    /// The sub-batch for this attempt, unless it is as planned. After a No, only the request ID is left.
+    #[inline]
+    fn changed_sub_batch(&self, meta: &SubBatchMeta) -> Option<SubBatch> {
+        let is_own = meta.group == self.plan.home();
+        if self.abort_reason().is_some() && (meta.has_id || is_own) {
+            return Some(SubBatch::id_only(self.plan.id.filter(|_| meta.has_id)));
+        }
+        (!self.shares_adds).then(|| self.sub_batch(meta))
     }
 
     fn sub_batch(&self, meta: &SubBatchMeta) -> SubBatch {
@@ -447,45 +523,55 @@ impl<C> InflightBatch<C> {
     }
 
     fn propose(&mut self, cx: &mut TxnContext<C>) {
-        cx.propose(RaftGroupCommand::Decide(self.build_decide()));
+        let is_alone = self.plan.away.is_empty();
+        let check = if is_alone { cx.host.check_time() } else { self.check };
+        let kind = CommandKind::Decide((!is_alone).then_some(self.plan.home_partition));
+        cx.host.log(kind, check, &|out| self.write_decide(out));
         self.stage = Stage::Deciding;
     }
 
-    /// The participants that hold an intent, according to their votes.
-    pub fn participants(&self) -> Participants {
-        let voted = self.plan.away.iter().zip(self.votes.iter().flatten());
-        let participant = |(&SubBatchMeta { group, has_id, has_events, .. }, vote): (_, &Vote)| {
-            let position = match *vote {
-                Vote::Yes { position, .. } => position,
-                Vote::No { position, .. } => position?,
-                Vote::Duplicate(_) | Vote::Conflict | Vote::InDoubt => {
-                    unreachable!("these end the voting")
-                }
-            };
-            Some(Participant { group, position, has_id, has_events })
-        };
-        voted.filter_map(participant).collect()
+    /// Sends its Decide to a remote home.
+    pub fn send_decide(&self, serial: u64, floor: u64, cx: &mut TxnContext<C>) {
+        cx.host.post(self.attempt.home, Delivery::Awaited, &|out| {
+            DecideHead { serial, floor, partition: self.plan.home_partition }.write(out);
+            self.write_decide(out);
+        });
     }
 
-    /// Combines the votes into a Decide. After a No, home's sub-batch is cut down to the request
-    /// ID.
-    fn build_decide(&self) -> Decide {
-        let (mut results, mut first_reason) = (PartResults::default(), None);
-        for vote in self.votes.iter().flatten() {
-            match vote {
-                Vote::Yes { results: theirs, .. } => results.merge(theirs),
-                Vote::No { reason, .. } => _ = first_reason.get_or_insert(reason),
-                Vote::Duplicate(_) | Vote::Conflict | Vote::InDoubt => {
-                    unreachable!("these end the voting")
-                }
-            }
+    /// The participants that hold an intent, according to their votes.
+    #[inline]
+    pub fn participants(&self) -> Participants {
+        let mut participants = Participants::new();
+        self.for_each_voter(|participant, _| participants.push(participant));
+        participants
+    }
+
+    #[inline(always)]
+    fn for_each_voter(&self, mut visit: impl FnMut(Participant, PlainWrites)) {
+        for (away, &ballot) in self.plan.away.iter().zip(&self.ballots) {
+            let &SubBatchMeta { group, has_id, has_events, .. } = away;
+            let (position, writes) = match ballot {
+                Ballot::Yes(position, writes) => (position, writes),
+                Ballot::No(Some(position)) => (position, PlainWrites::default()),
+                Ballot::No(None) => continue,
+                Ballot::Awaited | Ballot::NoRoom => unreachable!("the voting has ended"),
+            };
+            visit(Participant { group, position, has_id, has_events }, writes);
         }
-        let (combined, sub_batch) = match first_reason {
-            None => (Ok(results), self.sub_batch(&self.plan.own)),
-            Some(reason) => (Err(reason.clone()), SubBatch::id_only(self.plan.id_at_home())),
-        };
-        let (attempt, priority) = (self.attempt, self.priority);
-        Decide { attempt, priority, sub_batch, votes: combined, participants: self.participants() }
+    }
+
+    /// Combines the votes into a Decide.
+    fn write_decide(&self, out: &mut Vec<u8>) {
+        let mut voters = SmallVec::<[Voter; 4]>::new();
+        self.for_each_voter(|participant, writes| voters.push(Voter::new(participant, writes)));
+        let none = PartResults::default();
+        let results = self.tally.as_ref().map_or(&none, |tally| &tally.results);
+        let changed = self.changed_sub_batch(&self.plan.own);
+        let own = changed
+            .as_ref()
+            .map_or(self.plan.sub_batch_ref(&self.plan.own).as_bytes(), SubBatch::bytes);
+        let votes = self.abort_reason().map_or(Ok(results), Err);
+        DecideCommand::write(self.attempt, &self.priority, own, &voters, votes, out);
     }
 
     /// Aborts the attempt after a lock conflict. Rule 10: the caller never sees this as a failed
@@ -542,14 +628,19 @@ impl<C> InflightBatch<C> {
 
     fn abort_message(&self) -> Message {
         let (attempt, decision) = (self.attempt, Decision::Abort);
-        Message::Resolve { attempt, position: None, decision, committed: None }
+        Message::Resolve { attempt, position: None, decision, committed: None, wants_ack: false }
     }
 
     /// A participant that has been sent a Prepare, and has not voted.
     fn missing_vote(&self) -> Option<RaftGroupId> {
         let Stage::Voting { .. } = self.stage else { return None };
-        let missing = self.plan.away.iter().zip(&self.votes).find(|(_, vote)| vote.is_none());
+        let missing =
+            self.plan.away.iter().zip(&self.ballots).find(|(_, it)| **it == Ballot::Awaited);
         self.suspect.or(missing.map(|(away, _)| away.group))
+    }
+
+    fn has_timed_out(&self, since: Instant, now: Instant) -> bool {
+        now >= since + VOTE_TIMEOUT && now >= since + self.vote_timeout()
     }
 
     fn vote_timeout(&self) -> Duration {

@@ -1,18 +1,19 @@
 //! The commit protocol's entry point, which routes each input to one of a leader's four roles.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use kore_model::{Instant, NodeId, PartitionId, RaftGroupId, Term, Timestamp};
 use kore_partition::{
-    ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, RaftGroupState, Vote, rare,
+    ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, RaftGroupState, SubBatchRef, Vote,
+    rare,
 };
 
 use crate::coordinator::{Coordinator, Submission};
 use crate::gate::DecideGate;
+use crate::letter::Letter;
 use crate::participant::ParticipantRole;
 use crate::resolver::Resolver;
-use crate::{BatchPlan, HeldReads, Message, ReadBudget, TxnContext};
+use crate::{BatchPlan, HeldReads, Message, ReadBudget, TxnContext, Watermark};
 
 /// What a Raft group's leader does for the commit protocol during one term. `C` identifies a
 /// caller.
@@ -42,13 +43,14 @@ impl<C> TxnLeader<C> {
             term,
             coordinator: Coordinator::new(term),
             resolver,
-            participant: ParticipantRole::new(cx),
+            participant: ParticipantRole::new(term, cx),
             gate: DecideGate::new(term),
         }
     }
 
     /// Takes a batch whose home is this Raft group, or that [it can
     /// coordinate](BatchPlan::can_be_coordinated_by) remotely. The caller gets exactly one reply.
+    #[inline]
     pub fn submit(
         &mut self,
         caller: C,
@@ -91,48 +93,89 @@ impl<C> TxnLeader<C> {
         self.coordinator.own_batches()
     }
 
-    /// How long the attempt has waited for its votes, or `None` unless it is waiting for some.
-    pub fn vote_wait(&self, attempt: Attempt, now: Instant) -> Option<Duration> {
-        self.coordinator.vote_wait(attempt, now)
-    }
-
-    /// Handles a message from the leader of `from`.
+    /// Handles a [letter](Message::write) from the leader of `from`. Returns `None` if that is malformed.
     pub fn receive(
         &mut self,
         from: RaftGroupId,
-        message: Message,
+        letter: &[u8],
         reads: &mut ReadBudget,
         cx: &mut TxnContext<C>,
-    ) {
-        match message {
-            Message::Prepare { attempt, priority, sub_batch } => {
-                self.participant.prepare(attempt, priority, sub_batch, reads, cx);
+    ) -> Option<()> {
+        match Letter::open(letter)? {
+            Letter::Prepare(prepare, command) => {
+                let sub_batch = SubBatchRef::of(prepare.sub_batch)?;
+                self.participant.prepare(&prepare, &sub_batch, command, reads, cx);
             }
+            Letter::Vote(vote) => {
+                let (attempt, vote, watermark) = vote.get();
+                self.on_vote(from, attempt, vote, watermark, cx);
+            }
+            Letter::Decide(head, decide, command) => {
+                self.gate.propose(head, &decide, &SubBatchRef::of(decide.sub_batch)?, command, cx);
+            }
+            Letter::Resolve { command, bytes, wants_ack } => {
+                self.participant.resolve(from, &command, bytes, wants_ack, cx);
+            }
+            Letter::Other(Message::Decided { attempt, result, window, committed }) => {
+                if let Some(record) =
+                    self.coordinator.on_remote_result(attempt, result, window, committed, cx)
+                {
+                    self.resolver.start_with(attempt, record, cx);
+                }
+            }
+            Letter::Other(Message::Begun { attempt }) => cx.host.on_begun(attempt),
+            Letter::Other(message) => self.receive_rare(from, message, cx),
+        }
+        Some(())
+    }
+
+    #[inline]
+    fn on_vote(
+        &mut self,
+        from: RaftGroupId,
+        attempt: Attempt,
+        vote: Vote,
+        watermark: Watermark,
+        cx: &mut TxnContext<C>,
+    ) {
+        if let Vote::Yes { position, .. } | Vote::No { position: Some(position), .. } = vote {
+            let next = self.coordinator.next_sequence();
+            self.resolver.watermarks.note(from, watermark, position, next, cx.now);
+        }
+        match vote {
             // This vote is for an earlier leader's attempt. That leader's abort may have overtaken
             // its Prepare, which would leave the intent until the participant's next Inquire. So
             // answer as if that had come already.
-            Message::Vote { attempt, vote: Vote::Yes { position, .. } }
+            Vote::Yes { position, .. }
                 if attempt.home == cx.state.id()
                     && attempt.term < self.term
                     && !attempt.is_remote() =>
             {
-                self.receive(from, Message::Inquire { attempt, position }, reads, cx);
+                self.receive_rare(from, Message::Inquire { attempt, position }, cx);
             }
-            Message::Vote { attempt, vote } => self.coordinator.on_vote(attempt, from, vote, cx),
+            vote => self.coordinator.on_vote(attempt, from, vote, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn receive_rare(&mut self, from: RaftGroupId, message: Message, cx: &mut TxnContext<C>) {
+        match message {
+            Message::Vote { attempt, vote, watermark } => {
+                self.on_vote(from, attempt, vote, watermark, cx);
+            }
             Message::NoRoom { attempt } => self.coordinator.on_no_room(attempt, from, cx),
-            Message::Resolve { attempt, position, decision, committed } => {
-                self.participant.resolve(from, attempt, position, decision, committed, cx);
-            }
             Message::Ack { attempt, ack } => self.resolver.on_ack(attempt, from, ack, cx),
             Message::Inquire { attempt, position } => {
                 if let Some(decision) = self.decision(attempt, from, position, cx) {
                     rare!("an inquiry was answered");
                     let committed = cx.state.record(attempt).and_then(|it| it.committed);
-                    let position = Some(position);
-                    cx.send(from, Message::Resolve { attempt, position, decision, committed });
+                    let (position, wants_ack) = (Some(position), true);
+                    let resolve =
+                        Message::Resolve { attempt, position, decision, committed, wants_ack };
+                    cx.send(from, resolve);
                 }
             }
-            Message::LookUp { attempt, id } => ParticipantRole::look_up(attempt, &id, cx),
+            Message::LookUp { attempt, id } => self.participant.look_up(attempt, &id, cx),
             Message::Open { term } => self.gate.open(from, term, cx),
             // Ignore a session that was opened for an earlier leader of our Raft group. Our
             // attempts would get the same IDs as that leader's.
@@ -140,23 +183,18 @@ impl<C> TxnLeader<C> {
             Message::Opened { term, session, window, .. } => {
                 self.coordinator.on_opened(from, term, session, window, cx);
             }
-            Message::Decide { decide, serial, floor } => {
-                self.gate.propose(*decide, serial, floor, cx);
-            }
-            Message::Decided { attempt, result, window, committed } => {
-                if let Some(record) =
-                    self.coordinator.on_remote_result(attempt, result, window, committed, cx)
-                {
-                    self.resolver.start_remote(attempt, record, cx);
-                }
-            }
-            Message::Begun { .. } => {}
             Message::Reopen { attempt } => self.coordinator.reopen(attempt, cx),
-            Message::AllResolved(attempts) => self.resolver.on_all_resolved(attempts),
+            Message::AllResolved(runs) => Resolver::on_all_resolved(runs, cx),
+            Message::Prepare { .. }
+            | Message::Decide { .. }
+            | Message::Decided { .. }
+            | Message::Resolve { .. }
+            | Message::Begun { .. } => unreachable!("it has a letter of its own"),
         }
     }
 
     /// Handles an output of a command. Call it before the next command is applied.
+    #[inline]
     pub fn observe(&mut self, output: ApplyOutput, cx: &mut TxnContext<C>) {
         match output {
             ApplyOutput::Prepared { attempt, vote } => {
@@ -169,12 +207,18 @@ impl<C> TxnLeader<C> {
                 self.gate.on_decide_result(attempt, result, cx);
             }
             ApplyOutput::Decided { attempt, result } => {
-                if matches!(result, DecideResult::Final(_) | DecideResult::AwaitingOffsets) {
-                    self.resolver.start(attempt, cx);
+                match result {
+                    DecideResult::Final(_) if attempt.term == self.term => {
+                        self.resolver.start_own(attempt, cx);
+                    }
+                    DecideResult::Final(_) | DecideResult::AwaitingOffsets => {
+                        self.resolver.start(attempt, cx);
+                    }
+                    _ => {}
                 }
                 self.coordinator.on_decide_result(attempt, result, cx);
             }
-            ApplyOutput::Unfinished(command) => cx.propose(*command),
+            ApplyOutput::Unfinished(command) => cx.host.propose(*command),
             ApplyOutput::Published { .. }
             | ApplyOutput::PublishedBundle { .. }
             | ApplyOutput::RecordBatchEnded
@@ -207,6 +251,7 @@ impl<C> TxnLeader<C> {
 
     /// Deletes resolved records now, so that the next leader need not resolve them again.
     pub fn flush_forgets(&mut self, cx: &mut TxnContext<C>) {
+        self.resolver.collect_passed(cx);
         self.resolver.forget(cx);
     }
 

@@ -16,8 +16,8 @@
 //!
 //! [`TxnLeader`] is the entry point, and lasts for one term. It keeps nothing that the next leader
 //! needs, because that one starts from the group's replicated state (`kore_partition`). This
-//! crate knows nothing of nodes or of Raft, except that a command which it proposes may later be
-//! applied.
+//! crate knows nothing of nodes or of Raft, except that a command which it gives its [`TxnHost`] may
+//! later be applied.
 //!
 //! The numbered rules are in `docs/commit.md`. `journal/commit-protocol.md` and
 //! `journal/parallel-commit.md` have the alternatives.
@@ -25,17 +25,24 @@
 mod congestion;
 mod coordinator;
 mod gate;
+mod host;
 mod inflight;
 mod leader;
+mod letter;
 mod message;
 mod participant;
 mod plan;
 mod read_budget;
 mod resends;
 mod resolver;
+mod ring;
 mod session;
+mod watermarks;
 
+pub use host::{CommandKind, Delivery, TimeCheck, TxnAction, TxnContext, TxnHost, Writer};
 pub use leader::TxnLeader;
-pub use message::{Message, TxnAction, TxnContext};
+pub use letter::LETTER_PAYLOAD_MAX;
+pub use message::{DecideHead, Message};
 pub use plan::BatchPlan;
 pub use read_budget::{HeldReads, ReadBudget};
+pub use watermarks::Watermark;

@@ -1,13 +1,13 @@
-//! The messages between leaders, and the actions that a leader asks of its node.
+//! The messages between leaders, in the form that can be kept. See `letter` for their bytes.
 
-use std::time::Duration;
-
-use kore_model::{Instant, RaftGroupId, Response, Term};
+use kore_model::{PartitionId, Term};
 use kore_partition::{
-    Ack, ApplyPosition, Attempt, CommitTime, Decide, DecideResult, Decision, Priority,
-    RaftGroupCommand, RaftGroupState, RequestIdPart, SessionId, SubBatch, Vote,
+    Ack, ApplyPosition, Attempt, CommitTime, DecideResult, Decision, ForgetCommand, Priority,
+    RequestIdPart, SessionId, SubBatch, Vote,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::Watermark;
 
 /// A message of the commit protocol, from one Raft group's leader to another's. Any may be lost,
 /// delayed or duplicated.
@@ -16,15 +16,16 @@ pub enum Message {
     /// Asks a participant to lock and evaluate its sub-batch.
     Prepare { attempt: Attempt, priority: Priority, sub_batch: SubBatch },
     /// The answer to a Prepare.
-    Vote { attempt: Attempt, vote: Vote },
+    Vote { attempt: Attempt, vote: Vote, watermark: Watermark },
     /// Tells a participant the decision for its intent, and the time in home's record.
     Resolve {
         attempt: Attempt,
         position: Option<ApplyPosition>,
         decision: Decision,
         committed: Option<CommitTime>,
+        wants_ack: bool,
     },
-    /// The answer to a Resolve.
+    /// The answer to a Resolve that wants one.
     Ack { attempt: Attempt, ack: Ack },
     /// Asks home for the decision on an old intent. If there is one yet, the answer is a Resolve.
     Inquire { attempt: Attempt, position: ApplyPosition },
@@ -33,15 +34,14 @@ pub enum Message {
     /// The answer to an Open. If there is no session, the coordinator's batches must go to their
     /// home.
     Opened { coordinator_term: Term, term: Term, session: Option<SessionId>, window: u32 },
-    /// Asks home to propose this Decide. `serial` numbers the session's Decides. The coordinator
-    /// has finished with every attempt whose sequence number is below `floor`.
-    Decide { decide: Box<Decide>, serial: u64, floor: u64 },
+    /// Asks home to log this command, which decides the attempt.
+    Decide { attempt: Attempt, head: DecideHead, command: Vec<u8> },
     /// The result of a Decide. `window` is how many batches the coordinator may now have in flight.
     Decided { attempt: Attempt, result: DecideResult, window: u32, committed: Option<CommitTime> },
     /// The answer to a Decide from an earlier term of home. Its coordinator needs a new session.
     Reopen { attempt: Attempt },
     /// From a remote coordinator to home: every participant has applied these records.
-    AllResolved(Vec<Attempt>),
+    AllResolved(Vec<ForgetCommand>),
     /// Asks for a request ID's outcome, without logging anything. The answer is a Vote: a duplicate
     /// if there is an outcome, and otherwise a conflict.
     LookUp { attempt: Attempt, id: RequestIdPart },
@@ -53,16 +53,15 @@ pub enum Message {
     Begun { attempt: Attempt },
 }
 
-kore_partition::codec_enums! {
-    enum Message {
-        0 => Prepare { attempt, priority, sub_batch },
-        1 => Vote { attempt, vote },
-        2 => Resolve { attempt, position, decision, committed },
-        3 => Ack { attempt, ack },
-        7 => Decide { decide, serial, floor },
-        8 => Decided { attempt, result, window, committed },
-        13 => Begun { attempt },
-    }
+/// What a remote coordinator sends with a Decide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DecideHead {
+    /// It numbers the session's Decides.
+    pub(crate) serial: u64,
+    /// The coordinator has finished with every attempt whose sequence number is below this.
+    pub(crate) floor: u64,
+    /// The partition that brought the batch to its home.
+    pub(crate) partition: PartitionId,
 }
 
 impl Message {
@@ -71,7 +70,7 @@ impl Message {
     pub fn payload_bytes(&self) -> Option<usize> {
         match self {
             Self::Prepare { sub_batch, .. } => Some(sub_batch.len()),
-            Self::Decide { decide, .. } => decide.votes.is_ok().then(|| decide.sub_batch.len()),
+            Self::Decide { command, .. } => Some(command.len()),
             Self::Vote { vote: Vote::Yes { results, .. }, .. } => {
                 (results.read_bytes() == 0).then_some(0)
             }
@@ -85,81 +84,15 @@ impl Message {
             _ => Some(0),
         }
     }
-}
 
-/// Something that a leader asks its node to do. `C` identifies a caller.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum TxnAction<C> {
-    /// Append this to our own log, either in this term or never. One attempt's commands must keep their
-    /// order, and so must the Decides of remote coordinators, and those that have no participants.
-    Propose(RaftGroupCommand),
-    /// Send this to the leader of a Raft group, which may be our own. `is_resend` means that an
-    /// earlier message got no answer, so the cached leader may be wrong.
-    Send {
-        to: RaftGroupId,
-        message: Message,
-        is_resend: bool,
-    },
-    Reply {
-        caller: C,
-        response: Response,
-    },
-    /// Refuse the batch, because the coordinator is short of capacity and the votes of `late` are
-    /// overdue. The node chooses the reason, since only it can tell whether that Raft group is down
-    /// or busy.
-    Refuse {
-        caller: C,
-        late: RaftGroupId,
-    },
-}
-
-/// The context of one call to a leader: what it may read, and where it puts its actions.
-pub struct TxnContext<'a, C> {
-    pub now: Instant,
-    pub state: &'a RaftGroupState,
-    pub actions: &'a mut Vec<TxnAction<C>>,
-}
-
-impl<C> TxnContext<'_, C> {
-    pub(crate) fn propose(&mut self, command: RaftGroupCommand) {
-        self.actions.push(TxnAction::Propose(command));
-    }
-
-    pub(crate) fn send(&mut self, to: RaftGroupId, message: Message) {
-        self.actions.push(TxnAction::Send { to, message, is_resend: false });
-    }
-
-    pub(crate) fn reply(&mut self, caller: C, response: Response) {
-        self.actions.push(TxnAction::Reply { caller, response });
-    }
-}
-
-/// When to resend a message. The interval doubles, so that resends do not make a slow cluster
-/// slower.
-#[derive(Clone, Copy, Debug, Hash)]
-pub(crate) struct ResendTimer {
-    at: Instant,
-    gap: Duration,
-}
-
-impl ResendTimer {
-    const GAP_MIN: Duration = Duration::from_millis(100);
-    const GAP_MAX: Duration = Duration::from_millis(400);
-
-    pub fn new(now: Instant) -> Self {
-        Self { at: now + Self::GAP_MIN, gap: Self::GAP_MIN }
-    }
-
-    pub fn has_expired(&self, now: Instant) -> bool {
-        now >= self.at
-    }
-
-    /// Whether it is time to resend. If so, the timer is set for the next resend.
-    pub fn is_due(&mut self, now: Instant) -> bool {
-        let due = self.has_expired(now);
-        if due {
-            *self = Self { at: now + self.gap, gap: (self.gap * 2).min(Self::GAP_MAX) };
-        }
-        due
+    /// Whether no caller waits for it.
+    #[inline]
+    pub fn is_unawaited(&self) -> bool {
+        matches!(
+            self,
+            Self::Resolve { decision: Decision::Commit(None), .. }
+                | Self::Ack { ack: Ack::Resolved, .. }
+                | Self::AllResolved(_)
+        )
     }
 }

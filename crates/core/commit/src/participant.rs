@@ -1,21 +1,22 @@
 //! A leader's role as a participant, in batches whose home is another Raft group.
 //!
 //! The leader decides nothing itself. It proposes each Prepare and Resolve, and answers with the
-//! result of applying it. So a vote or an acknowledgement always describes replicated state, which
-//! outlives this leader (rule 7).
+//! result of applying it. So a vote, its watermark or an acknowledgement always describes replicated
+//! state, which outlives this leader (rule 7).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hashbrown::{HashMap, HashSet};
-use kore_model::{AbortReason, Instant, RaftGroupId};
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use kore_model::{AbortReason, Instant, RaftGroupId, Term};
 use kore_partition::{
-    Ack, ApplyPosition, Attempt, CommitTime, Decision, Priority, RaftGroupCommand, RaftGroupState,
-    RequestIdPart, SubBatch, Unordered, Vote, rare,
+    Ack, ApplyPosition, Attempt, PrepareCommand, Priority, RaftGroupState, RequestIdPart,
+    ResolveCommand, SubBatch, SubBatchRef, Unordered, Vote, rare,
 };
 
 use crate::read_budget::{SMALL_BYTES, UNCOUNTED_BYTES};
-use crate::{HeldReads, Message, ReadBudget, TxnAction, TxnContext};
+use crate::{CommandKind, HeldReads, Message, ReadBudget, TimeCheck, TxnContext, Watermark};
 
 /// Intents are checked this often, and home is asked about each one that is seen twice. Nearly all
 /// are resolved within a few milliseconds, with no Inquire.
@@ -41,10 +42,15 @@ const SEARCHED_INTENTS_FEW: usize = 64;
 /// The participant's role in two-phase commit.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct ParticipantRole {
-    /// The attempts whose Prepare is proposed and not yet applied. A duplicate is dropped, so as
-    /// not to add to a slow log.
-    preparing: Unordered<HashSet<Attempt>>,
-    /// The same for Resolves, each with the Raft group that sent it and awaits the acknowledgement.
+    /// See [`Watermark::tenure`].
+    tenure: u64,
+    /// The attempts whose Prepare is proposed and not yet applied, each with its check. A duplicate is
+    /// dropped, so as not to add to a slow log.
+    preparing: Unordered<HashMap<Attempt, TimeCheck>>,
+    /// The latest check of a Prepare that has been applied. It serves for a vote that is late or repeated.
+    applied_check: TimeCheck,
+    /// The same for Resolves, each with the Raft group that sent it and awaits the acknowledgement. A commit
+    /// that wants none is sent only once, and is left out.
     resolving: Unordered<HashMap<Attempt, RaftGroupId>>,
     /// What the attempts that have yet to vote are expected to read, and the sum of that.
     expected_reads: Unordered<HashMap<Attempt, ExpectedReads>>,
@@ -71,8 +77,10 @@ struct ExpectedReads {
 }
 
 impl ParticipantRole {
-    pub fn new<C>(cx: &TxnContext<C>) -> Self {
+    pub fn new<C>(term: Term, cx: &TxnContext<C>) -> Self {
         Self {
+            tenure: term.0.reverse_bits() ^ cx.now.0,
+            applied_check: TimeCheck::default(),
             preparing: Unordered::default(),
             resolving: Unordered::default(),
             expected_reads: Unordered::default(),
@@ -86,40 +94,72 @@ impl ParticipantRole {
         }
     }
 
+    /// `command` is the bytes of `prepare`.
+    #[inline]
     pub fn prepare<C>(
         &mut self,
-        attempt: Attempt,
-        priority: Priority,
-        sub_batch: SubBatch,
+        prepare: &PrepareCommand,
+        sub_batch: &SubBatchRef,
+        command: &[u8],
         reads: &mut ReadBudget,
         cx: &mut TxnContext<C>,
     ) {
-        if let Some(vote) = cx.state.pending_vote(attempt) {
-            rare!("a vote was repeated");
-            self.send_vote(attempt, vote.clone(), cx);
-        } else if !cx.state.has_intent(attempt) && self.preparing.insert(attempt) {
-            let stays = |other| !self.resolving.contains_key(&other);
-            let is_crowded = self.conflicts.iter().any(|&count| count >= CROWDED_CONFLICTS);
-            if is_crowded && cx.state.would_die(attempt, priority, &sub_batch, stays) {
-                rare!("a doomed Prepare was not logged");
-                return self.on_prepared(attempt, Some(Vote::Conflict), cx);
+        let &PrepareCommand { attempt, priority, .. } = prepare;
+        if cx.state.has_intent(attempt) {
+            if let Some(vote) = cx.state.pending_vote(attempt) {
+                rare!("a vote was repeated");
+                self.send_vote(attempt, vote.clone(), self.applied_check, cx);
             }
-            let Some(sub_batch) = self.admit_reads(attempt, priority, sub_batch, reads, cx.state)
-            else {
+            return;
+        }
+        let Entry::Vacant(unseen) = self.preparing.entry(attempt) else { return };
+        let check = *unseen.insert(cx.host.check_time());
+        let stays = |other| !self.resolving.contains_key(&other);
+        if self.is_crowded() && cx.state.would_die(attempt, priority, sub_batch, stays) {
+            rare!("a doomed Prepare was not logged");
+            self.preparing.remove(&attempt);
+            return self.on_prepared(attempt, Some(Vote::Conflict), cx);
+        }
+        let limited = match cx.state.bytes_to_read(sub_batch) {
+            Some(bytes) if self.take_room(bytes, priority, reads, cx.state) => {
+                self.expect_reads(prepare, bytes, sub_batch)
+            }
+            Some(_) => {
                 self.preparing.remove(&attempt);
                 return cx.send(attempt.coordinator(), Message::NoRoom { attempt });
-            };
-            cx.propose(RaftGroupCommand::prepare(attempt, priority, sub_batch));
-        }
+            }
+            None => None,
+        };
+        let is_checked = cx.state.needs_checked_time(sub_batch);
+        let check = if is_checked { check } else { TimeCheck::default() };
+        cx.host.log(CommandKind::Prepare, check, &|out| {
+            let start = out.len();
+            match &limited {
+                Some(it) => PrepareCommand { sub_batch: it.bytes(), ..*prepare }.write(out),
+                None => out.extend_from_slice(command),
+            }
+            if is_checked {
+                PrepareCommand::mark_checked(&mut out[start..]);
+            }
+        });
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.conflicts.iter().any(|&count| count >= CROWDED_CONFLICTS)
     }
 
     /// Answers from the applied state. While a copy of the batch holds the ID, it gives no answer,
     /// and the coordinator asks again.
-    pub fn look_up<C>(attempt: Attempt, id: &RequestIdPart, cx: &mut TxnContext<C>) {
+    pub fn look_up<C>(&self, attempt: Attempt, id: &RequestIdPart, cx: &mut TxnContext<C>) {
         if !cx.state.is_deciding(id) {
             let vote = cx.state.duplicate(id).map_or(Vote::Conflict, Vote::Duplicate);
-            cx.send(attempt.coordinator(), Message::Vote { attempt, vote });
+            let watermark = self.watermark(cx.state);
+            cx.send(attempt.coordinator(), Message::Vote { attempt, vote, watermark });
         }
+    }
+
+    fn watermark(&self, state: &RaftGroupState) -> Watermark {
+        Watermark { tenure: self.tenure, lowest_open: state.lowest_open_position() }
     }
 
     pub fn held_reads(&self, state: &RaftGroupState) -> HeldReads {
@@ -128,45 +168,63 @@ impl ParticipantRole {
         HeldReads { bytes, oldest: oldest.map(|&(priority, _)| priority) }
     }
 
-    /// Takes room for what the sub-batch would read now. The values may grow before it is applied,
-    /// so this returns it with a limit that keeps it to about that room.
-    fn admit_reads(
-        &mut self,
-        attempt: Attempt,
+    /// Takes room for what a sub-batch would read now, if there is any.
+    fn take_room(
+        &self,
+        bytes: usize,
         priority: Priority,
-        sub_batch: SubBatch,
         reads: &mut ReadBudget,
         state: &RaftGroupState,
+    ) -> bool {
+        bytes <= UNCOUNTED_BYTES || reads.take(bytes, priority, self.held_reads(state))
+    }
+
+    /// The values may grow before the sub-batch is applied. So this returns it with a limit that keeps it
+    /// to about `bytes`, unless its own limit does.
+    fn expect_reads(
+        &mut self,
+        &PrepareCommand { attempt, priority, .. }: &PrepareCommand,
+        bytes: usize,
+        sub_batch: &SubBatchRef,
     ) -> Option<SubBatch> {
-        let Some(bytes) = state.bytes_to_read(&sub_batch) else { return Some(sub_batch) };
-        if bytes > UNCOUNTED_BYTES && !reads.take(bytes, priority, self.held_reads(state)) {
-            return None;
-        }
         self.large_reads.extend((bytes > SMALL_BYTES).then_some((priority, attempt)));
-        let limited = sub_batch.with_read_limit(bytes + bytes / 4 + 2 * UNCOUNTED_BYTES);
+        let limited =
+            sub_batch.to_shared().with_read_limit(bytes + bytes / 4 + 2 * UNCOUNTED_BYTES);
         self.forget_reads(attempt);
         self.expected_reads
             .insert(attempt, ExpectedReads { bytes, has_own_limit: limited.is_none() });
         self.expected_bytes += bytes;
-        Some(limited.unwrap_or(sub_batch))
+        limited
     }
 
+    #[inline]
     fn forget_reads(&mut self, attempt: Attempt) -> Option<ExpectedReads> {
+        if self.expected_reads.is_empty() {
+            return None;
+        }
         self.expected_reads.remove(&attempt).inspect(|it| self.expected_bytes -= it.bytes)
     }
 
     /// A batch that has passed only a leader's lower limit must try again, and not be aborted. So
     /// must one of which we no longer know which limit it had.
-    fn send_vote<C>(&mut self, attempt: Attempt, mut vote: Vote, cx: &mut TxnContext<C>) {
+    fn send_vote<C>(
+        &mut self,
+        attempt: Attempt,
+        mut vote: Vote,
+        check: TimeCheck,
+        cx: &mut TxnContext<C>,
+    ) {
         let has_own_limit = self.forget_reads(attempt).is_some_and(|it| it.has_own_limit);
         if !has_own_limit && matches!(vote, Vote::No { reason: AbortReason::ReadsTooLarge, .. }) {
             vote = Vote::Conflict;
         }
-        cx.send(attempt.coordinator(), Message::Vote { attempt, vote });
+        let message = Message::Vote { attempt, vote, watermark: self.watermark(cx.state) };
+        cx.host.send_checked(attempt.coordinator(), message, check);
     }
 
     pub fn on_prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
-        self.preparing.remove(&attempt);
+        let check = self.preparing.remove(&attempt).unwrap_or(self.applied_check);
+        self.applied_check = check.max(self.applied_check);
         self.conflicts[1] += u32::from(matches!(vote, Some(Vote::Conflict)));
         // The conflict may be with an earlier attempt of the same batch, left by a former leader of
         // its home or of its coordinator's Raft group. Ask about such intents now.
@@ -182,33 +240,46 @@ impl ParticipantRole {
             self.inquire(|other| other.home == attempt.home && is_superseded(other), cx);
         }
         if let Some(vote) = vote {
-            self.send_vote(attempt, vote, cx);
+            self.send_vote(attempt, vote, check, cx);
         }
     }
 
+    /// `command` is the bytes of `resolve`.
+    #[inline]
     pub fn resolve<C>(
         &mut self,
         from: RaftGroupId,
-        attempt: Attempt,
-        position: Option<ApplyPosition>,
-        decision: Decision,
-        committed: Option<CommitTime>,
+        resolve: &ResolveCommand,
+        command: &[u8],
+        wants_ack: bool,
         cx: &mut TxnContext<C>,
     ) {
-        if (is_here(attempt, &self.preparing, cx.state) || decision != Decision::Abort)
-            && self.resolving.try_insert(attempt, from).is_ok()
-        {
-            cx.propose(cx.state.resolve_command(attempt, position, decision, committed));
+        let (attempt, is_plain) = (resolve.attempt, resolve.is_plain());
+        let is_abort = resolve.is_abort();
+        if is_abort && !is_here(attempt, &self.preparing, cx.state) {
+            return;
         }
+        if (wants_ack || is_abort || self.is_crowded())
+            && self.resolving.try_insert(attempt, from).is_err()
+        {
+            return;
+        }
+        // An abort must not overtake its Prepare.
+        let check = is_abort.then(|| self.preparing.get(&attempt).copied()).flatten();
+        let applies = resolve.position.filter(|_| !is_abort);
+        let (kind, check) = (CommandKind::Resolve { applies, is_plain }, check.unwrap_or_default());
+        cx.host.log(kind, check, &|out| out.extend_from_slice(command));
     }
 
+    #[inline]
     pub fn on_resolved<C>(&mut self, attempt: Attempt, ack: Option<Ack>, cx: &mut TxnContext<C>) {
-        let sender = self.resolving.remove(&attempt);
-        if !self.preparing.contains(&attempt) {
+        if !self.expected_reads.is_empty() && !self.preparing.contains_key(&attempt) {
             self.forget_reads(attempt);
         }
-        if let Some(ack) = ack {
-            cx.send(sender.unwrap_or(attempt.home), Message::Ack { attempt, ack });
+        if !self.resolving.is_empty()
+            && let Some((sender, ack)) = self.resolving.remove(&attempt).zip(ack)
+        {
+            cx.send(sender, Message::Ack { attempt, ack });
         }
     }
 
@@ -237,7 +308,7 @@ impl ParticipantRole {
         }
         for (attempt, position) in due {
             let message = Message::Inquire { attempt, position };
-            cx.actions.push(TxnAction::Send { to: attempt.home, message, is_resend: true });
+            cx.host.send(attempt.home, message, true);
         }
         (self.conflicts, self.searches) = ([self.conflicts[1], 0], 0);
         self.past_positions.rotate_right(1);
@@ -256,6 +327,10 @@ impl ParticipantRole {
 }
 
 /// Whether the attempt has an intent on the Raft group, or is about to.
-fn is_here(attempt: Attempt, preparing: &HashSet<Attempt>, state: &RaftGroupState) -> bool {
-    state.has_intent(attempt) || preparing.contains(&attempt)
+fn is_here(
+    attempt: Attempt,
+    preparing: &HashMap<Attempt, TimeCheck>,
+    state: &RaftGroupState,
+) -> bool {
+    state.has_intent(attempt) || preparing.contains_key(&attempt)
 }

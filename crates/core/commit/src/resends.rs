@@ -1,5 +1,5 @@
-//! Paces the Prepares that a coordinator resends to a participant whose votes are overdue. Only speed
-//! depends on this. See `journal/runs/forty-machines-again.md`.
+//! Times resends, and paces the Prepares that a coordinator resends to a participant whose votes are overdue.
+//! Only speed depends on this. See `journal/runs/forty-machines-again.md`.
 //!
 //! Every leader has batches that need the participant, and those pile up until their deadlines. If each
 //! were resent on its own timer, the participant would get over ten times its usual load, and could never
@@ -61,5 +61,35 @@ impl ResendPacer {
             }
             true
         });
+    }
+}
+
+/// When to resend a message. The interval doubles, so that resends do not make a slow cluster
+/// slower.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(crate) struct ResendTimer {
+    at: Instant,
+    gap: Duration,
+}
+
+impl ResendTimer {
+    const GAP_MIN: Duration = Duration::from_millis(100);
+    const GAP_MAX: Duration = Duration::from_millis(400);
+
+    pub fn new(now: Instant) -> Self {
+        Self { at: now + Self::GAP_MIN, gap: Self::GAP_MIN }
+    }
+
+    pub fn has_expired(&self, now: Instant) -> bool {
+        now >= self.at
+    }
+
+    /// Whether it is time to resend. If so, the timer is set for the next resend.
+    pub fn is_due(&mut self, now: Instant) -> bool {
+        let due = self.has_expired(now);
+        if due {
+            *self = Self { at: now + self.gap, gap: (self.gap * 2).min(Self::GAP_MAX) };
+        }
+        due
     }
 }

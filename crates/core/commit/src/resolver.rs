@@ -1,24 +1,38 @@
-//! Sends the decision in each transaction record to its participants, until all have acknowledged
-//! it.
+//! Sends the decision in each transaction record to its participants, until all have applied it.
+//!
+//! Usually a Resolve is sent once, and the participant's [watermark](crate::watermarks) shows that it has been applied.
+//! Otherwise it asks for an Ack, and is resent until that comes.
 //!
 //! A batch with events away from home takes two rounds. The first assigns their offsets. The
 //! second, once home has logged those, releases the batch's locks.
 //!
 //! A remote coordinator resolves from its own copy of the record, and then tells home to forget the
 //! original. Home resolves such a record itself only if that takes too long.
+//!
+//! A Forget's range has only attempts that we have seen to the end. So it never covers a record that a participant
+//! still needs, nor a remote Decide whose result we do not know.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, RaftGroupId};
-use kore_partition::{Ack, Attempt, PartResults, RaftGroupCommand, TxnRecord, Unordered, rare};
+use kore_partition::{
+    Ack, Attempt, Decision, ForgetCommand, PartResults, Participant, RaftGroupCommand, TxnRecord,
+    Unordered, rare,
+};
 use smallvec::SmallVec;
 
-use crate::message::ResendTimer;
-use crate::{Message, TxnAction, TxnContext};
+use crate::letter::write_resolve;
+use crate::resends::ResendTimer;
+use crate::watermarks::Watermarks;
+use crate::{CommandKind, Delivery, Message, TimeCheck, TxnContext};
 
+/// A record waits this long for watermarks, and then asks for Acks.
+const WATERMARK_WAIT: Duration = Duration::from_millis(250);
+/// The room for records that is kept after a burst.
+const WATCHED_KEPT: usize = 256;
 /// Resolved records are deleted together this often, rather than by one command each.
 const FORGET_PERIOD: Duration = Duration::from_millis(100);
 /// This many are deleted sooner, so that a busy group's records do not crowd the processor's cache.
@@ -31,9 +45,12 @@ const TAKEOVER_PERIOD: Duration = Duration::from_millis(1500);
 /// The second phase of two-phase commit, for all of a leader's decided attempts.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Resolver {
+    pub watermarks: Watermarks,
+    /// The records that wait for watermarks, each until a deadline, in the order in which they were made.
+    watched: VecDeque<(Attempt, Instant, TxnRecord)>,
+    /// Those that wait for Acks.
     rounds: Unordered<HashMap<Attempt, Round>>,
-    /// The attempts that every participant has acknowledged, and whose records are yet to be
-    /// deleted.
+    /// The attempts that every participant has applied, and whose records are yet to be deleted.
     finished: Vec<Attempt>,
     next_forget: Instant,
     /// The attempts of remote coordinators that had records at the last look.
@@ -41,7 +58,7 @@ pub(crate) struct Resolver {
     next_takeover: Instant,
 }
 
-/// One round of Resolves for one attempt.
+/// One round of Resolves and Acks for one attempt.
 #[derive(Clone, Debug, Hash)]
 struct Round {
     unacknowledged: SmallVec<[RaftGroupId; 4]>,
@@ -59,22 +76,50 @@ impl Resolver {
         let round = Round::new(record, cx.now);
         if round.unacknowledged.is_empty() {
             // The only events that await offsets are those that a transaction has staged at home.
-            return cx.propose(RaftGroupCommand::Complete { attempt, offsets: Default::default() });
+            let offsets = PartResults::default();
+            return cx.host.propose(RaftGroupCommand::Complete { attempt, offsets });
         }
         round.send(attempt, record, false, cx);
         self.rounds.insert(attempt, round);
     }
 
-    /// At a remote coordinator: starts the round from our copy of home's record.
-    pub fn start_remote<C>(&mut self, attempt: Attempt, record: TxnRecord, cx: &mut TxnContext<C>) {
-        let round = Round::new(&record, cx.now);
-        round.send(attempt, &record, false, cx);
-        self.rounds.insert(attempt, Round { copy: Some(record), ..round });
+    /// The same for the last round of an attempt whose votes we gathered.
+    #[inline]
+    pub fn start_own<C>(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
+        if let Some(record) = cx.state.record(attempt) {
+            self.start_with(attempt, record.clone(), cx);
+        }
     }
 
-    /// At home: a remote coordinator has had every acknowledgement for these records.
-    pub fn on_all_resolved(&mut self, attempts: Vec<Attempt>) {
-        self.finished.extend(attempts.into_iter().filter(|attempt| attempt.is_remote()));
+    /// The same, with a copy of the record. Only that is at hand at a remote coordinator.
+    #[inline]
+    pub fn start_with<C>(&mut self, attempt: Attempt, record: TxnRecord, cx: &mut TxnContext<C>) {
+        let will_pass = |it| self.watermarks.will_pass(it, attempt.sequence, cx.now);
+        if !record.participants.iter().all(will_pass) {
+            return self.ask_for_acks(attempt, record, cx);
+        }
+        for participant in &record.participants {
+            send_resolve(attempt, &record, participant, false, false, cx);
+        }
+        self.watched.push_back((attempt, cx.now + WATERMARK_WAIT, record));
+    }
+
+    /// Starts a round with the participants whose watermarks have not passed their intents.
+    #[inline(never)]
+    fn ask_for_acks<C>(&mut self, attempt: Attempt, mut record: TxnRecord, cx: &mut TxnContext<C>) {
+        record.participants.retain(|it| !self.watermarks.has_passed(it, attempt.sequence));
+        if record.participants.is_empty() {
+            return self.finished.push(attempt);
+        }
+        let round = Round::new(&record, cx.now);
+        round.send(attempt, &record, false, cx);
+        self.rounds.insert(attempt, Round { copy: attempt.is_remote().then_some(record), ..round });
+    }
+
+    /// At home: every participant has applied these records of a remote coordinator.
+    pub fn on_all_resolved<C>(mut runs: Vec<ForgetCommand>, cx: &mut TxnContext<C>) {
+        runs.retain(|run| run.first.is_remote());
+        log_forgets(&runs, cx);
     }
 
     pub fn on_ack<C>(
@@ -97,7 +142,7 @@ impl Resolver {
         if round.unacknowledged.is_empty() {
             match self.rounds.remove(&attempt).and_then(|round| round.offsets) {
                 Some(offsets) => {
-                    cx.propose(RaftGroupCommand::Complete { attempt, offsets: *offsets })
+                    cx.host.propose(RaftGroupCommand::Complete { attempt, offsets: *offsets })
                 }
                 None => self.finished.push(attempt),
             }
@@ -107,6 +152,7 @@ impl Resolver {
     pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
         let now = cx.now;
         self.resend(|round| round.resend_timer.is_due(now), true, cx);
+        self.collect_passed(cx);
         if now >= self.next_forget || self.finished.len() >= FORGET_RUN {
             self.forget(cx);
         }
@@ -117,22 +163,47 @@ impl Resolver {
 
     pub fn on_leader_changes<C>(&mut self, moved: &BTreeSet<RaftGroupId>, cx: &mut TxnContext<C>) {
         self.resend(|round| round.unacknowledged.iter().any(|it| moved.contains(it)), false, cx);
+        for (attempt, deadline, record) in take(&mut self.watched) {
+            if record.participants.iter().any(|it| moved.contains(&it.group)) {
+                self.ask_for_acks(attempt, record, cx);
+            } else {
+                self.watched.push_back((attempt, deadline, record));
+            }
+        }
+    }
+
+    /// Finishes the oldest records that the watermarks have passed, and asks about those that are late.
+    pub fn collect_passed<C>(&mut self, cx: &mut TxnContext<C>) {
+        while let Some(&(attempt, deadline, ref record)) = self.watched.front() {
+            let has_passed = |it| self.watermarks.has_passed(it, attempt.sequence);
+            if record.participants.iter().all(has_passed) {
+                self.finished.push(attempt);
+                self.watched.pop_front();
+            } else if cx.now >= deadline {
+                rare!("a watermark was late");
+                let (_, _, record) = self.watched.pop_front().expect("it is there");
+                self.ask_for_acks(attempt, record, cx);
+            } else {
+                break;
+            }
+        }
+        self.watched.shrink_to(WATCHED_KEPT.max(8 * self.watched.len()));
     }
 
     /// Proposes to delete our resolved records, and tells other homes about theirs.
     pub fn forget<C>(&mut self, cx: &mut TxnContext<C>) {
-        if !self.finished.is_empty() {
-            self.next_forget = cx.now + FORGET_PERIOD;
-            let mut by_home = BTreeMap::<_, Vec<_>>::new();
-            for attempt in take(&mut self.finished) {
-                by_home.entry(attempt.home).or_default().push(attempt);
-            }
-            for (home, attempts) in by_home {
-                if home == cx.state.id() {
-                    cx.propose(RaftGroupCommand::Forget(attempts));
-                } else {
-                    cx.send(home, Message::AllResolved(attempts));
-                }
+        if self.finished.is_empty() {
+            return;
+        }
+        self.next_forget = cx.now + FORGET_PERIOD;
+        self.finished.sort_unstable_by_key(|it| it.sequence);
+        let mut runs: Vec<_> = runs_of(&self.finished).collect();
+        self.finished.clear();
+        runs.sort_by_key(|run| run.first.home);
+        for runs in runs.chunk_by(|one, next| one.first.home == next.first.home) {
+            match runs[0].first.home {
+                home if home == cx.state.id() => log_forgets(runs, cx),
+                home => cx.send(home, Message::AllResolved(runs.to_vec())),
             }
         }
     }
@@ -192,13 +263,44 @@ impl Round {
         cx: &mut TxnContext<C>,
     ) {
         for participant in &record.participants {
-            let (to, position) = (participant.group, participant.position);
-            if self.unacknowledged.contains(&to) {
-                let (decision, committed) = (record.decision(to, position), record.committed);
-                let message =
-                    Message::Resolve { attempt, position: Some(position), decision, committed };
-                cx.actions.push(TxnAction::Send { to, message, is_resend });
+            if self.unacknowledged.contains(&participant.group) {
+                send_resolve(attempt, record, participant, true, is_resend, cx);
             }
         }
+    }
+}
+
+#[inline]
+fn send_resolve<C>(
+    attempt: Attempt,
+    record: &TxnRecord,
+    &Participant { group, position, .. }: &Participant,
+    wants_ack: bool,
+    is_resend: bool,
+    cx: &mut TxnContext<C>,
+) {
+    let (decision, committed) = (record.decision(group, position), record.committed);
+    let position = Some(position);
+    if matches!(decision, Decision::Commit(None)) && !is_resend {
+        cx.host.post(group, Delivery::Unawaited, &|out| {
+            write_resolve(attempt, position, &Decision::Commit(None), committed, wants_ack, out);
+        });
+    } else {
+        let message = Message::Resolve { attempt, position, decision, committed, wants_ack };
+        cx.host.send(group, message, is_resend);
+    }
+}
+
+/// The ranges that have exactly these attempts.
+fn runs_of(attempts: &[Attempt]) -> impl Iterator<Item = ForgetCommand> {
+    let follows =
+        |one: &Attempt, next: &Attempt| *next == Attempt { sequence: one.sequence + 1, ..*one };
+    let runs = attempts.chunk_by(follows);
+    runs.map(|run| ForgetCommand { first: run[0], below: run[run.len() - 1].sequence + 1 })
+}
+
+fn log_forgets<C>(runs: &[ForgetCommand], cx: &mut TxnContext<C>) {
+    for run in runs {
+        cx.host.log(CommandKind::Forget, TimeCheck::default(), &|out| run.write(out));
     }
 }

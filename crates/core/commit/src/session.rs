@@ -11,11 +11,11 @@ use std::mem::take;
 use std::time::Duration;
 
 use kore_model::{Instant, NotAttempted, RaftGroupId, Response, Term};
-use kore_partition::{Attempt, Decide, SessionId, rare};
+use kore_partition::{Attempt, SessionId, rare};
 
 use crate::congestion::CongestionWindow;
 use crate::coordinator::{BUSY, Submission};
-use crate::{Message, TxnAction, TxnContext};
+use crate::{Message, TxnContext};
 
 /// While batches wait for a home that does not answer, the Open is resent this often to find its
 /// leader.
@@ -104,20 +104,16 @@ impl<C> Session<C> {
         (self.window, self.next_probe) = (window, now + 2 * PROBE_PERIOD);
     }
 
-    /// Sends a Decide to home. The coordinator has finished with every attempt below `floor`.
-    pub fn send(&mut self, decide: Box<Decide>, floor: u64, cx: &mut TxnContext<C>) {
-        assert_eq!(decide.attempt, self.attempt(decide.attempt.sequence), "its session has ended");
+    /// Numbers the attempt's Decide, which is about to be sent.
+    pub fn next_serial(&mut self, attempt: Attempt) -> u64 {
+        assert_eq!(attempt, self.attempt(attempt.sequence), "its session has ended");
         self.serial += 1;
-        cx.send(self.home, Message::Decide { decide, serial: self.serial, floor });
+        self.serial
     }
 
     /// Sends an Open. If the session is already open, home only confirms it.
     pub fn probe(&self, term: Term, is_resend: bool, cx: &mut TxnContext<C>) {
-        cx.actions.push(TxnAction::Send {
-            to: self.home,
-            message: Message::Open { term },
-            is_resend,
-        });
+        cx.host.send(self.home, Message::Open { term }, is_resend);
     }
 
     /// Refuses the batches that cannot wait any longer. Returns how many there were, and their bytes.

@@ -14,7 +14,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, is_small};
+use crate::shard::LeaderRoutes;
 use crate::state::{
     CatchUpBudget, DiskTrust, Limits, LogFill, LogGauge, PeerHealth, ScanBudget, returned_groups,
 };
@@ -65,6 +66,7 @@ pub(crate) struct WorkerState {
     pub wal: WorkerWal,
     pub log_gauge: LogGauge,
     pub outbox: Outbox,
+    pub routes: LeaderRoutes,
     pub rng: ChaCha8Rng,
     pub scan_budget: ScanBudget,
     pub read_budget: ReadBudget,
@@ -91,6 +93,7 @@ impl WorkerState {
         Self {
             config: config.clone(),
             worker,
+            routes: LeaderRoutes::new(map.layout().group_count()),
             map,
             map_current_as_of: Instant::default(),
             lost_drops: BTreeSet::new(),
@@ -346,9 +349,24 @@ impl Context<'_> {
 
     /// Returns false if the message has yet to be sent.
     fn send_in_run(&mut self, to: NodeId, group: GroupId, body: &PeerMessage) -> bool {
+        if group == GroupId::Control || !is_small(body) {
+            self.state.outbox.close(to, self.effects);
+            return self.state.map.is_retired(to);
+        }
+        if let Some(run) = self.run_for(to, body.is_unawaited()) {
+            body.encode(group, run);
+        }
+        true
+    }
+
+    /// The buffer to which the caller must append one small envelope for the peer, unless that has been retired.
+    #[inline(always)]
+    pub fn run_for(&mut self, to: NodeId, is_unawaited: bool) -> Option<&mut Vec<u8>> {
         let WorkerState { map, outbox, .. } = self.state;
-        (!outbox.has_run_for(to) && map.is_retired(to))
-            || outbox.try_put(to, group, body, self.effects)
+        let at = outbox
+            .find(to)
+            .or_else(|| (!map.is_retired(to)).then(|| outbox.open(to, self.effects)))?;
+        Some(outbox.extend(at, is_unawaited))
     }
 
     pub fn send_local(&mut self, worker: WorkerId, message: LocalMessage) {

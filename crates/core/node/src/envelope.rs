@@ -10,6 +10,7 @@ use kore_model::{Collection, CompactionProgress, NodeId, RaftGroupId, Term};
 use kore_partition::codec::{Codec, Reader};
 use serde::{Deserialize, Serialize};
 
+use crate::letter::TxnMessage;
 use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
 use crate::{CheckpointCursor, Corrupt, Epoch, Stamp};
 
@@ -67,43 +68,15 @@ pub(crate) enum PeerMessage {
     Tear(RaftGroupId, u64),
 }
 
-/// A two-phase commit message, with what is needed to route its answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct TxnMessage {
-    pub from: RaftGroupId,
-    /// The node that first sent the message, which leads `from`.
-    pub origin: NodeId,
-    /// Whether a follower has passed the message on to its leader. That happens at most once.
-    pub relayed: bool,
-    /// The origin's [`ClusterMap::settled_reservation`]. A Raft group that lacks it may have other
-    /// tables and streams under the message's numbers.
-    pub reservation: u64,
-    pub message: kore_commit::Message,
-}
-
 kore_partition::codec_enums! {
     enum PeerMessage { 0 => Replica { 0: message }, 1 => Txn { 0: message } }
 }
 
-kore_partition::codec_structs! {
-    struct TxnMessage { from, origin, relayed, reservation, message }
-}
-
 /// An encoded envelope begins with the length of its body and the number of its group, so that a
-/// driver can route it undecoded. The body is a [`PeerMessage`], as postcard encodes it.
+/// driver can route it undecoded. The body is a [`PeerMessage`], as postcard encodes it, unless it is a
+/// [letter](crate::letter).
 const HEADER_BYTES: usize = 8;
 const CONTROL_GROUP: u32 = u32::MAX;
-
-impl TxnMessage {
-    pub fn new(
-        from: RaftGroupId,
-        origin: NodeId,
-        reservation: u64,
-        message: kore_commit::Message,
-    ) -> Self {
-        Self { from, origin, relayed: false, reservation, message }
-    }
-}
 
 impl PeerMessage {
     /// Appends the envelope that carries this to `group`.
@@ -119,16 +92,9 @@ impl PeerMessage {
 
     #[inline]
     pub fn is_unawaited(&self) -> bool {
-        use kore_commit::Message;
-        use kore_partition::{Ack, Decision};
         match self {
             PeerMessage::Replica(it) => it.is_heartbeat() || it.is_empty_append(),
-            PeerMessage::Txn(it) => matches!(
-                it.message,
-                Message::Resolve { decision: Decision::Commit(None), .. }
-                    | Message::Ack { ack: Ack::Resolved, .. }
-                    | Message::AllResolved(_)
-            ),
+            PeerMessage::Txn(it) => it.message.is_unawaited(),
             _ => false,
         }
     }
@@ -272,6 +238,12 @@ impl Envelope {
     #[inline]
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Corrupt> {
         let (group, encoded) = Self::take_encoded(bytes)?;
+        Self::read(group, encoded)
+    }
+
+    /// Decodes an envelope from [`Self::take_encoded`].
+    #[inline]
+    pub(crate) fn read(group: GroupId, encoded: &[u8]) -> Result<Self, Corrupt> {
         match Reader(&encoded[HEADER_BYTES..]).read() {
             Some(body) => Ok(Self { group, body }),
             None => Err(Corrupt::new("an envelope is malformed")),

@@ -30,6 +30,7 @@ mod epochs;
 mod fixture;
 mod io;
 mod job;
+mod letter;
 mod local_message;
 mod location;
 mod log_starts;

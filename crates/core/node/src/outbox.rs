@@ -12,7 +12,7 @@ use crate::message::Message;
 use crate::{Effect, Envelope};
 
 /// A larger payload stays in the buffer that it shares, until the driver has room to send it.
-const PAYLOAD_BYTES_MAX: usize = 16 << 10;
+const PAYLOAD_BYTES_MAX: usize = kore_commit::LETTER_PAYLOAD_MAX;
 /// A run is closed once it is this large, so that a driver can bound what it buffers.
 const RUN_BYTES: usize = 32 << 10;
 
@@ -60,36 +60,35 @@ impl EnvelopeRun {
 }
 
 impl Outbox {
-    /// Adds the message to the node's run, if it is of a kind that goes in one. Otherwise closes
-    /// that run and returns false, and the caller must send the message by itself.
-    pub fn try_put(
-        &mut self,
-        to: NodeId,
-        group: GroupId,
-        body: &PeerMessage,
-        effects: &mut Vec<Effect>,
-    ) -> bool {
-        let fits = group != GroupId::Control && is_small(body);
-        let mut open = self.runs.iter().position(|(node, _)| *node == to);
-        if let Some(at) = open.take_if(|at| !fits || self.runs[*at].1.bytes.len() >= RUN_BYTES) {
-            effects.push(Effect::SendRun { to, run: self.runs.swap_remove(at).1 });
-        }
-        if fits {
-            let at = open.unwrap_or_else(|| {
-                let bytes = Vec::with_capacity(self.capacity.next_power_of_two());
-                self.runs.push((to, EnvelopeRun { bytes, count: 0, is_unawaited: true }));
-                self.runs.len() - 1
-            });
-            let run = &mut self.runs[at].1;
-            body.encode(group, &mut run.bytes);
-            run.count += 1;
-            run.is_unawaited = run.is_unawaited && body.is_unawaited();
-        }
-        fits
+    /// The place of the node's run, if it has one with room.
+    #[inline(always)]
+    pub fn find(&self, to: NodeId) -> Option<usize> {
+        let at = self.runs.iter().position(|(node, _)| *node == to)?;
+        (self.runs[at].1.bytes.len() < RUN_BYTES).then_some(at)
     }
 
-    pub fn has_run_for(&self, to: NodeId) -> bool {
-        self.runs.iter().any(|(node, _)| *node == to)
+    /// Begins the node's next run, and returns its place.
+    pub fn open(&mut self, to: NodeId, effects: &mut Vec<Effect>) -> usize {
+        self.close(to, effects);
+        let bytes = Vec::with_capacity(self.capacity.next_power_of_two());
+        self.runs.push((to, EnvelopeRun { bytes, count: 0, is_unawaited: true }));
+        self.runs.len() - 1
+    }
+
+    /// The buffer of the run at this place, to which the caller must append one envelope.
+    #[inline(always)]
+    pub fn extend(&mut self, at: usize, is_unawaited: bool) -> &mut Vec<u8> {
+        let run = &mut self.runs[at].1;
+        run.count += 1;
+        run.is_unawaited &= is_unawaited;
+        &mut run.bytes
+    }
+
+    /// Closes the node's run, so that it precedes an envelope that is sent by itself.
+    pub fn close(&mut self, to: NodeId, effects: &mut Vec<Effect>) {
+        if let Some(at) = self.runs.iter().position(|(node, _)| *node == to) {
+            effects.push(Effect::SendRun { to, run: self.runs.swap_remove(at).1 });
+        }
     }
 
     pub fn close_all(&mut self, effects: &mut Vec<Effect>) {
@@ -100,7 +99,9 @@ impl Outbox {
     }
 }
 
-fn is_small(body: &PeerMessage) -> bool {
+/// Whether the message is of a kind that goes in a run.
+#[inline]
+pub(crate) fn is_small(body: &PeerMessage) -> bool {
     let payload_bytes = match body {
         PeerMessage::Txn(txn) => txn.message.payload_bytes(),
         PeerMessage::Replica(Message::FastAppend(append)) => Some(append.payload.len()),

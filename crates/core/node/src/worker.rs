@@ -7,6 +7,7 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{NodeId, RaftGroupId};
 
 use crate::context::{Context, WorkerState};
+use crate::letter::LetterSource;
 use crate::memory::MemoryBudget;
 use crate::shard::Shard;
 use crate::system::SystemWorker;
@@ -171,8 +172,16 @@ impl Worker {
         let (is_retired, mut count) = (self.state.map.is_retired(from), 0);
         let cx = &mut Context { now, state: &mut self.state, effects };
         while !bytes.is_empty() && !is_retired {
-            let envelope = Envelope::take(&mut bytes)?;
+            let (group, encoded) = Envelope::take_encoded(&mut bytes)?;
             (count, cx.state.inputs) = (count + 1, cx.state.inputs + 1);
+            if let Some((source, letter)) = LetterSource::open(encoded)
+                && let (Role::Shard(shard), GroupId::Data(id)) = (&mut self.role, group)
+            {
+                let taken = shard.receive_letter(from, id, &source, letter, cx);
+                taken.ok_or_else(|| Corrupt::new("a letter is malformed"))?;
+                continue;
+            }
+            let envelope = Envelope::read(group, encoded)?;
             if envelope.holder_epochs().next().is_some() && !admits(&envelope) {
                 continue;
             }

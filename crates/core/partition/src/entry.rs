@@ -57,9 +57,7 @@ impl EntryBuilder {
 
     pub fn push(&mut self, command: &RaftGroupCommand) {
         self.0.reserve(estimated_bytes(command));
-        if !command.write_flat(&mut self.0) {
-            crate::encode(command, &mut self.0);
-        }
+        command.append_to(&mut self.0);
     }
 
     pub fn bytes(&self) -> usize {
@@ -71,6 +69,15 @@ impl EntryBuilder {
         let time_bounds = u128::from(latest.0) << 64 | u128::from(earliest.0);
         self.0[..TIME_BOUNDS_BYTES].copy_from_slice(&time_bounds.to_le_bytes());
         self.0
+    }
+}
+
+impl RaftGroupCommand {
+    /// Appends the command as an entry holds it.
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        if !self.write_flat(out) {
+            crate::encode(self, out);
+        }
     }
 }
 

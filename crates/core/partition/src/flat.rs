@@ -134,7 +134,7 @@ pub struct ResolveCommand<'a> {
 
 /// At home: delete the records of `first` and of its session's later attempts, whose sequence numbers
 /// are less than `below`. Every participant must have applied each that exists when this is applied.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, serde::Deserialize)]
 pub struct ForgetCommand {
     pub first: Attempt,
     pub below: u64,
@@ -264,6 +264,12 @@ impl ResolveCommand<'_> {
     #[inline(always)]
     pub fn is_plain(&self) -> bool {
         self.tail.is_empty()
+    }
+
+    /// Whether its decision is [`Decision::Abort`], the first variant.
+    #[inline(always)]
+    pub fn is_abort(&self) -> bool {
+        self.tail == [0]
     }
 
     /// Returns `None` if it is malformed.

@@ -21,26 +21,6 @@ use crate::{
 };
 
 impl RaftGroupState {
-    /// The partition that brought the batch to this group as its home: that of the first event, or else of
-    /// the first write. It is a guess if the batch named its home.
-    pub fn home_of(&self, sub_batch: &crate::SubBatch) -> kore_model::PartitionId {
-        let (mut appended, mut written) = (None, None);
-        sub_batch.open().try_for_each_part(
-            #[inline(always)]
-            |_, part| {
-                match *part {
-                    crate::BatchPart::Write(key, _) => _ = written.get_or_insert(key),
-                    _ if part.is_event() => appended = part.event_log(self.id),
-                    _ => {}
-                }
-                appended.is_none().then_some(())
-            },
-        );
-        (appended.map(|log| log.partition))
-            .or_else(|| written.map(|key| self.layout.partition_of_stored_key(key.bytes)))
-            .unwrap_or(self.id.first_partition())
-    }
-
     /// `votes` is the command's tail. A follower's result may lack the receipt.
     #[inline(always)]
     pub(crate) fn decide(

@@ -122,10 +122,9 @@ impl RaftGroupState {
         &self,
         attempt: Attempt,
         priority: Priority,
-        sub_batch: &SubBatch,
+        sub_batch: &SubBatchRef,
         stays: impl Fn(Attempt) -> bool,
     ) -> bool {
-        let sub_batch = &sub_batch.open();
         let is_older = |id| self.intents[id].priority < priority && stays(self.intents.attempt(id));
         self.blockers(self.intents.find(attempt), sub_batch).any(is_older)
             // Rule 4: a retry is told its outcome, whatever is locked.
@@ -139,8 +138,8 @@ impl RaftGroupState {
 
     /// The size of the values that the sub-batch would read now, and that its intent would keep. It
     /// is `None` if the sub-batch would read nothing whatever the rows were.
-    pub fn bytes_to_read(&self, sub_batch: &SubBatch) -> Option<usize> {
-        let (sub_batch, mut bytes) = (sub_batch.open(), 0);
+    pub fn bytes_to_read(&self, sub_batch: &SubBatchRef) -> Option<usize> {
+        let mut bytes = 0;
         if !sub_batch.kinds().contains(Kinds::READ) {
             return None;
         }

@@ -251,11 +251,11 @@ impl RaftGroupState {
 
     /// Something that the sub-batch, which may be for any Raft group, uses and this one has
     /// dropped.
-    pub fn dropped_part_of(&self, sub_batch: &SubBatch) -> Option<Collection> {
+    pub fn dropped_part_of(&self, sub_batch: &crate::SubBatchRef) -> Option<Collection> {
         if self.dropped.is_empty() {
             return None;
         }
-        let mut parts = sub_batch.open().parts();
+        let mut parts = sub_batch.parts();
         parts.find_map(|(_, part)| match part {
             BatchPart::Write(row, ChangeRef::Put { .. })
                 if row.table == TransactionTable::Staged.id() =>

@@ -3,8 +3,8 @@
 //! A Prepare must know whether its vote would depend on the time before it takes a lock. The same pass checks the
 //! conditions on rows, so that [`RaftGroupState::evaluate`] seldom has to look those up again.
 
+use crate::RaftGroupState;
 use crate::sub_batch::{Kinds, SubBatchRef};
-use crate::{RaftGroupState, SubBatch};
 
 /// The operations that depend on the current state of their rows, beside a write with a condition.
 const OBSERVERS: Kinds = (Kinds::EXPECT.union(Kinds::READ).union(Kinds::ADD))
@@ -30,8 +30,7 @@ impl Precheck {
 
 impl RaftGroupState {
     /// Whether a Prepare of the sub-batch needs an entry whose time a quorum has checked.
-    pub fn needs_checked_time(&self, sub_batch: &SubBatch) -> bool {
-        let sub_batch = &sub_batch.open();
+    pub fn needs_checked_time(&self, sub_batch: &SubBatchRef) -> bool {
         self.precheck(sub_batch).depends_on_time(sub_batch)
     }
 

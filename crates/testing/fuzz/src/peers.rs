@@ -52,7 +52,11 @@ fn read_body(mut body: &[u8]) {
     while let Ok(envelope) = Envelope::take(&mut body) {
         let bytes = encode(&envelope);
         let derived = postcard::to_allocvec(&envelope).expect("memory has no limit");
-        assert!(derived.ends_with(&bytes[Envelope::HEADER_BYTES..]), "the body is postcard's");
+        let is_letter = envelope.commit_message().is_some();
+        assert!(
+            is_letter || derived.ends_with(&bytes[Envelope::HEADER_BYTES..]),
+            "the body is postcard's"
+        );
         assert_eq!(Envelope::decode(&bytes).as_ref().map(encode), Ok(bytes));
     }
 }

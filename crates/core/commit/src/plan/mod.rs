@@ -240,7 +240,7 @@ impl BatchPlan {
     pub fn count_own_reads(&mut self, home: &RaftGroupState) {
         // A group's coordinator has limits of its own.
         if self.has_reads && self.read_bytes_max <= limits::READ_BYTES {
-            let bytes = home.bytes_to_read(&self.sub_batch(&self.own)).unwrap_or(0);
+            let bytes = home.bytes_to_read(&self.sub_batch_ref(&self.own)).unwrap_or(0);
             // This may not make a valid batch too large to run.
             self.bytes += bytes.min(BATCH_BYTES_MAX.saturating_sub(self.bytes));
         }
@@ -249,7 +249,7 @@ impl BatchPlan {
     /// A table or stream that it uses, and whose drop is in this Raft group's log.
     pub fn first_dropped(&self, state: &RaftGroupState) -> Option<Collection> {
         let mut all = self.away.iter().chain([&self.own]);
-        all.find_map(|it| state.dropped_part_of(&self.sub_batch(it)))
+        all.find_map(|it| state.dropped_part_of(&self.sub_batch_ref(it)))
     }
 
     /// A dropped stream of which this batch of a group's coordinator reads or sets a committed offset.

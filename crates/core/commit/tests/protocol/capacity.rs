@@ -236,19 +236,46 @@ fn a_flooded_partition_leaves_room_for_the_others_of_its_raft_group() {
     let catalog = Catalog { raft_groups: Some(1), ..CATALOG.clone() };
     let state =
         &kore_partition::RaftGroupState::new(HOME, catalog.layout(), Duration::from_secs(60));
-    let (now, actions) = (Instant::default(), &mut Vec::new());
-    let cx = &mut TxnContext { now, state, actions };
-    let mut leader = TxnLeader::new(Term(0), cx);
+    let now = Instant::default();
+    let mut leader = TxnLeader::new(Term(0), &mut TxnContext { now, state, host: &mut Vec::new() });
     let mut is_admitted = |home, number| {
         let id = RequestId::Generated(GeneratedId::new(Timestamp(0), home, number));
         let table = catalog.tables.keys().next().unwrap().clone();
         let batch = Batch { home: Some(home), ..Batch::new() }.put(Key::new(table, "k"), "v");
         let plan = BatchPlan::new(&catalog, &batch.with_id(id)).unwrap();
+        let mut actions = Vec::new();
+        let cx = &mut TxnContext { now, state, host: &mut actions };
         leader.submit(number, plan, Timestamp(0), now + Duration::from_secs(5), cx);
-        !cx.actions.drain(..).any(|it| matches!(it, TxnAction::Reply { .. }))
+        !actions.iter().any(|it| matches!(it, TxnAction::Reply { .. }))
     };
     assert!((0..10_000).filter(|&it| is_admitted(PartitionId(0), it)).count() < 10_000);
     assert!((0..100).all(|it| is_admitted(PartitionId(1), it)));
+}
+
+/// Its attempt is then followed by more ended ones than the coordinator's ring keeps.
+#[test]
+fn a_batch_that_thousands_have_overtaken_still_takes_its_vote() {
+    let (mut cluster, away) = (Cluster::new(), RaftGroupId(1));
+    let mut prepares = Vec::new();
+    for number in 0..3000 {
+        let parts = if number % 1000 == 0 {
+            format!("put a{number}@1 x, emit paid@0")
+        } else {
+            "put b@0 x".into()
+        };
+        submit(&mut cluster, HOME, number, &parts);
+        cluster.commit(HOME);
+        prepares.extend(take_sent(&mut cluster));
+    }
+    prepares.into_iter().rev().for_each(|it| cluster.deliver(LeaderId::Leader(away), it));
+    while cluster.commit(away).is_some() {}
+    take_sent(&mut cluster).into_iter().for_each(|it| cluster.deliver(LeaderId::Leader(HOME), it));
+    while cluster.commit(HOME).is_some() {}
+    let committed = cluster.outputs.iter().filter_map(|it| match it {
+        ClusterOutput::Replied(caller, Response::Final(Ok(_))) => Some(*caller),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(committed), [2000, 1000, 0]);
 }
 
 /// Ticks home, and returns what it has sent.

@@ -7,10 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
 use kore_model::{Event, Instant, Layout, Offset, RaftGroupId, Response, Term, Timestamp};
 use kore_partition::{
-    ApplyOutput, Decision, EntryBuilder, PartResults, RaftGroupCommand, RaftGroupState, TimeBounds,
+    ApplyOutput, ApplyPosition, Attempt, BatchCommand, Decision, EntryBuilder, PartResults,
+    RaftGroupCommand, RaftGroupState, TimeBounds,
 };
 
 pub const PARTITIONS: u32 = 4;
@@ -24,6 +26,39 @@ pub type Caller = usize;
 pub enum LeaderId {
     Leader(RaftGroupId),
     Deposed(RaftGroupId),
+}
+
+/// A command, as an entry holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Command(Vec<u8>);
+
+impl Command {
+    pub fn entry(&self, time_bounds: TimeBounds) -> Bytes {
+        let mut entry = EntryBuilder::empty(0);
+        entry.commands().extend(&self.0);
+        entry.finish(time_bounds).into()
+    }
+
+    /// The command if it is one of those that every batch has, and otherwise the rare one.
+    #[expect(clippy::result_large_err, reason = "both are results")]
+    pub fn read(&self) -> Result<BatchCommand<'_>, RaftGroupCommand> {
+        let flat = BatchCommand::read(&self.0).map(|(command, _)| command);
+        flat.ok_or_else(|| postcard::from_bytes(&self.0).expect("a leader wrote it"))
+    }
+
+    /// The attempt and the position that it names, if it is a Resolve with this decision.
+    fn resolves(&self, decision: Decision) -> Option<(Attempt, Option<ApplyPosition>)> {
+        let Ok(BatchCommand::Resolve(resolve)) = self.read() else { return None };
+        (resolve.decision() == Some(decision)).then_some((resolve.attempt, resolve.position))
+    }
+}
+
+impl From<RaftGroupCommand> for Command {
+    fn from(command: RaftGroupCommand) -> Self {
+        let mut bytes = Vec::new();
+        command.append_to(&mut bytes);
+        Self(bytes)
+    }
 }
 
 /// A message in the network.
@@ -47,7 +82,7 @@ pub enum ClusterOutput {
 pub struct Replica {
     pub state: RaftGroupState,
     /// Proposed and not committed. A deposed leader's never will be.
-    pub tail: VecDeque<RaftGroupCommand>,
+    pub tail: VecDeque<Command>,
     leader: TxnLeader<Caller>,
 }
 
@@ -93,7 +128,7 @@ impl Cluster {
     pub fn deliver(&mut self, leader_id: LeaderId, envelope: Envelope) {
         let reads = &mut kore_commit::ReadBudget::new(0, []);
         self.act(leader_id, |leader, cx| {
-            leader.receive(envelope.from, envelope.message, reads, cx)
+            leader.receive(envelope.from, &envelope.message.letter(), reads, cx).unwrap()
         });
     }
 
@@ -101,12 +136,12 @@ impl Cluster {
         self.act(leader_id, TxnLeader::tick);
     }
 
-    pub fn propose(&mut self, group: RaftGroupId, command: RaftGroupCommand) {
-        self.replica(LeaderId::Leader(group)).tail.push_back(command);
+    pub fn propose(&mut self, group: RaftGroupId, command: impl Into<Command>) {
+        self.replica(LeaderId::Leader(group)).tail.push_back(command.into());
     }
 
     /// Commits and applies the next command, if there is one.
-    pub fn commit(&mut self, group: RaftGroupId) -> Option<RaftGroupCommand> {
+    pub fn commit(&mut self, group: RaftGroupId) -> Option<Command> {
         let leader_id = LeaderId::Leader(group);
         let command = self.leader(group).tail.front()?.clone();
         self.replica(leader_id).tail.pop_front();
@@ -143,11 +178,8 @@ impl Cluster {
     /// A participant that has lost its intent answers an AssignOffsets with no offsets, and another
     /// participant's offsets would hide that. Check that it happens only after home has logged its
     /// Complete, when it is harmless.
-    fn check_offsets_assigned(&self, participant: &RaftGroupState, applied: &RaftGroupCommand) {
-        if let RaftGroupCommand::Resolve { attempt, position, decision }
-        | RaftGroupCommand::TtlResolve { attempt, position, decision, .. } = applied
-            && *decision == Decision::AssignOffsets
-        {
+    fn check_offsets_assigned(&self, participant: &RaftGroupState, applied: &Command) {
+        if let Some((attempt, position)) = &applied.resolves(Decision::AssignOffsets) {
             let record = self.leader(attempt.home).state.record(*attempt);
             let offsets = participant.applied_intent_position(*attempt);
             let is_applied = offsets.is_some_and(|at| position.is_none_or(|named| named == at));
@@ -156,12 +188,13 @@ impl Cluster {
         }
     }
 
-    fn open_term(&mut self, mut state: RaftGroupState) {
+    /// Begins the term after that of this state.
+    pub fn open_term(&mut self, mut state: RaftGroupState) {
         let (id, term) = (state.id(), Term(state.term().0 + 1));
         state.apply_empty(term);
         let (now, mut actions) = (self.instant(), Vec::new());
         let leader =
-            TxnLeader::new(term, &mut TxnContext { now, state: &state, actions: &mut actions });
+            TxnLeader::new(term, &mut TxnContext { now, state: &state, host: &mut actions });
         let replica = Replica { state, tail: VecDeque::new(), leader };
         self.leaders.insert(LeaderId::Leader(id), Arc::new(replica));
         self.execute(LeaderId::Leader(id), actions);
@@ -174,7 +207,7 @@ impl Cluster {
     ) {
         let (now, mut actions) = (self.instant(), Vec::new());
         let Replica { state, leader, .. } = self.replica(leader_id);
-        call(leader, &mut TxnContext { now, state, actions: &mut actions });
+        call(leader, &mut TxnContext { now, state, host: &mut actions });
         self.execute(leader_id, actions);
     }
 
@@ -182,8 +215,10 @@ impl Cluster {
         let (LeaderId::Leader(from) | LeaderId::Deposed(from)) = leader_id;
         for action in actions {
             match action {
-                TxnAction::Propose(command) => self.replica(leader_id).tail.push_back(command),
-                TxnAction::Send { to, message, .. } => {
+                TxnAction::Propose(command) => {
+                    self.replica(leader_id).tail.push_back(Command(command))
+                }
+                TxnAction::Send { to, message } => {
                     self.outputs.push(ClusterOutput::Sent(Envelope { from, to, message }));
                 }
                 TxnAction::Refuse { caller, late } => {
@@ -225,23 +260,20 @@ pub fn partitions() -> impl Iterator<Item = RaftGroupId> {
 
 fn apply(
     state: &mut RaftGroupState,
-    command: &RaftGroupCommand,
+    command: &Command,
     time_bounds: TimeBounds,
 ) -> Vec<ApplyOutput> {
     // A Raft group tolerates these, because a trusted disk may have lost entries. No disk does
     // here.
-    match command {
-        RaftGroupCommand::Resolve { attempt, position, decision: Decision::Abort } => {
-            let offsets = state.applied_intent_position(*attempt);
-            let is_hit = offsets.is_some_and(|at| position.is_none_or(|named| named == at));
-            assert!(!is_hit, "{attempt} had committed");
-        }
-        RaftGroupCommand::Complete { attempt, offsets } => {
-            assert_ne!(*offsets, PartResults::default(), "{attempt} was completed with no offsets");
-        }
-        _ => {}
+    if let Some((attempt, position)) = command.resolves(Decision::Abort) {
+        let offsets = state.applied_intent_position(attempt);
+        let is_hit = offsets.is_some_and(|at| position.is_none_or(|named| named == at));
+        assert!(!is_hit, "{attempt} had committed");
     }
-    let (entry, mut outputs) = (EntryBuilder::new(command).finish(time_bounds).into(), Vec::new());
+    if let Err(RaftGroupCommand::Complete { attempt, offsets }) = command.read() {
+        assert_ne!(offsets, PartResults::default(), "{attempt} was completed with no offsets");
+    }
+    let (entry, mut outputs) = (command.entry(time_bounds), Vec::new());
     state.apply(state.term(), &entry, |output, _| outputs.push(output)).unwrap();
     outputs
 }

@@ -17,7 +17,7 @@ use kore_model::{
     RequestId, Response, Timestamp, UnknownOutcome, Version, WriteResult, limits,
 };
 use kore_partition::{
-    AddLocking, ApplyOutput, CheckpointLoader, DecideResult, EntryBuilder, LocalRead,
+    AddLocking, ApplyOutput, BatchCommand, CheckpointLoader, DecideResult, LocalRead,
     RaftGroupCommand, RaftGroupState, TimeBounds,
 };
 use kore_time::legacy::Retime;
@@ -27,7 +27,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::cluster::{
-    Cluster, ClusterOutput, Envelope, ID_WINDOW, LeaderId, PARTITIONS, partitions,
+    Cluster, ClusterOutput, Command, Envelope, ID_WINDOW, LeaderId, PARTITIONS, partitions,
 };
 use crate::notation::{self, CATALOG, STREAM, TABLE};
 
@@ -290,19 +290,19 @@ impl Run {
     }
 
     /// Applies the command at the follower, and notes what it did.
-    fn follow(&mut self, at: RaftGroupId, command: &RaftGroupCommand) {
+    fn follow(&mut self, at: RaftGroupId, command: &Command) {
         let now = self.cluster.time();
-        let entry = EntryBuilder::new(command).finish(TimeBounds { earliest: now, latest: now });
+        let entry = command.entry(TimeBounds { earliest: now, latest: now });
         let (state, mut outputs) = (&mut self.followers[at.0 as usize].state, Vec::new());
-        state.apply(state.term(), &entry.into(), |it, _| outputs.push(it)).unwrap();
+        state.apply(state.term(), &entry, |it, _| outputs.push(it)).unwrap();
         for output in outputs {
-            match (output, command) {
+            match (output, command.read()) {
                 (
                     ApplyOutput::Decided {
                         result: DecideResult::Final(Ok(_)) | DecideResult::AwaitingOffsets,
                         ..
                     },
-                    RaftGroupCommand::Decide(decide),
+                    Ok(BatchCommand::Decide(decide)),
                 ) => self.run_serially(self.copies[&decide.priority.arrived]),
                 (
                     ApplyOutput::Published {

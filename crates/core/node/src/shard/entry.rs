@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kore_commit::CommandKind;
 use kore_model::{EventAges, EventLogId, EventsChange, Instant, Offset, PartitionId};
 use kore_partition::{
-    ApplyOutput, ApplyRole, Decision, EntryBuilder, RaftGroupCommand, RaftGroupState, TimeBounds,
+    ApplyOutput, ApplyRole, EntryBuilder, RaftGroupCommand, RaftGroupState, TimeBounds,
 };
 
 use crate::record::LogEntry;
@@ -29,6 +30,8 @@ pub(super) struct PendingEntries {
     entries: VecDeque<PendingEntry>,
     /// When the commands must be proposed, if there are any.
     due: Option<Instant>,
+    /// Whether any has come since the leader last looked.
+    has_new: bool,
     /// About the size of the largest recent entry, so that the next seldom has to grow.
     capacity: usize,
 }
@@ -41,41 +44,76 @@ struct PendingEntry {
     dates_a_batch: bool,
 }
 
+/// What a command needs of its entry.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct EntryNeeds {
+    dates_a_batch: bool,
+    /// The client already has its answer.
+    can_wait: bool,
+}
+
+impl From<CommandKind> for EntryNeeds {
+    #[inline]
+    fn from(kind: CommandKind) -> Self {
+        let (dates_a_batch, can_wait) = match kind {
+            CommandKind::Prepare => (false, false),
+            CommandKind::Decide(_) => (true, false),
+            CommandKind::Resolve { is_plain, .. } => (true, is_plain),
+            CommandKind::Forget => (false, true),
+        };
+        Self { dates_a_batch, can_wait }
+    }
+}
+
 impl PendingEntries {
-    /// The command waits for this ReadIndex round. It overtakes those that wait for later rounds, unless
-    /// those are `confirmed` already.
-    pub fn push(&mut self, command: &RaftGroupCommand, round: u64, confirmed: u64, now: Instant) {
+    /// The buffer to which a command is to be appended. The command waits for this ReadIndex round. It overtakes
+    /// those that wait for later rounds, unless those are `confirmed` already.
+    #[inline(always)]
+    pub fn open(
+        &mut self,
+        needs: EntryNeeds,
+        round: u64,
+        confirmed: u64,
+        now: Instant,
+    ) -> &mut Vec<u8> {
+        let due = if needs.can_wait { now + LINGER } else { now };
+        (self.due, self.has_new) = (Some(self.due.map_or(due, |earlier| earlier.min(due))), true);
         let round = round.max(confirmed);
-        let dates_a_batch = matches!(
-            command,
-            RaftGroupCommand::Decide(_)
-                | RaftGroupCommand::Resolve { .. }
-                | RaftGroupCommand::TtlResolve { .. }
-        );
+        let at = match self.entries.back() {
+            Some(last) if last.takes(round, confirmed) => self.entries.len() - 1,
+            _ => self.find_or_insert(round, confirmed),
+        };
+        let entry = &mut self.entries[at];
+        entry.dates_a_batch |= needs.dates_a_batch;
+        entry.builder.commands()
+    }
+
+    /// The same for a rare command.
+    pub fn push(&mut self, command: &RaftGroupCommand, round: u64, confirmed: u64, now: Instant) {
+        let needs = EntryNeeds {
+            dates_a_batch: matches!(command, RaftGroupCommand::Resolve { .. }),
+            can_wait: matches!(command, RaftGroupCommand::Confirm(_) | RaftGroupCommand::Sweep),
+        };
+        command.append_to(self.open(needs, round, confirmed, now));
+    }
+
+    #[inline(never)]
+    fn find_or_insert(&mut self, round: u64, confirmed: u64) -> usize {
         let at = self.entries.partition_point(|it| it.round <= round);
-        match at.checked_sub(1).map(|before| &mut self.entries[before]) {
-            Some(entry)
-                if round == confirmed.max(entry.round) && entry.builder.bytes() < ENTRY_BYTES =>
-            {
-                entry.builder.push(command);
-                entry.dates_a_batch |= dates_a_batch;
-            }
-            _ => {
-                let builder = EntryBuilder::with_capacity(command, self.capacity);
-                self.entries.insert(at, PendingEntry { builder, round, dates_a_batch });
-            }
+        if at > 0 && self.entries[at - 1].takes(round, confirmed) {
+            return at - 1;
         }
-        // The client already has its answer when these commands are made.
-        let can_wait = matches!(
-            command,
-            RaftGroupCommand::Resolve { decision: Decision::Commit(None), .. }
-                | RaftGroupCommand::TtlResolve { decision: Decision::Commit(None), .. }
-                | RaftGroupCommand::Forget(_)
-                | RaftGroupCommand::Confirm(_)
-                | RaftGroupCommand::Sweep
-        );
-        let due = if can_wait { now + LINGER } else { now };
-        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+        let builder = EntryBuilder::empty(self.capacity);
+        self.entries.insert(at, PendingEntry { builder, round, dates_a_batch: false });
+        at
+    }
+
+    pub fn has_new(&self) -> bool {
+        self.has_new
+    }
+
+    pub fn note_seen(&mut self) {
+        self.has_new = false;
     }
 
     /// Makes every pending command due now.
@@ -107,6 +145,13 @@ impl PendingEntries {
         self.capacity = builder.bytes().max(self.capacity - self.capacity / 8).min(CAPACITY_MAX);
         self.due = self.due.filter(|_| !self.is_empty());
         Some(builder.finish(bounds))
+    }
+}
+
+impl PendingEntry {
+    #[inline(always)]
+    fn takes(&self, round: u64, confirmed: u64) -> bool {
+        round == confirmed.max(self.round) && self.builder.bytes() < ENTRY_BYTES
     }
 }
 

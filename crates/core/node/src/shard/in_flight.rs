@@ -10,10 +10,10 @@
 //! up, those that were admitted earlier are shed.
 
 use kore_commit::BatchPlan;
-use kore_model::Instant;
 
 use super::raft_group_replica::RaftGroupReplica;
 use super::replica_table::ReplicaTable;
+use crate::context::Context;
 
 /// Admits batches against [`crate::NodeConfig::queued_bytes`].
 #[derive(Debug, Default)]
@@ -54,10 +54,11 @@ impl InFlightBudget {
     }
 
     /// If the budget is used up, leaves stuck batches only half of it.
-    pub fn tick(&mut self, replicas: &mut ReplicaTable, budget: usize, now: Instant) {
+    pub fn tick(&mut self, replicas: &mut ReplicaTable, cx: &mut Context) {
+        let budget = cx.state.config.queued_bytes;
         if !self.is_below(budget, replicas) {
             let room = budget / 2 / self.leaders.max(1);
-            replicas.visit_all(|replica| replica.shed_stuck(room, now));
+            replicas.visit_all(|replica| replica.shed_stuck(room, cx));
         }
     }
 

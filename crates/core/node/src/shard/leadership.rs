@@ -9,12 +9,12 @@ use kore_partition::{RaftGroupCommand, TimeBounds};
 
 use super::leader_state::{BUSY, LeaderState};
 use super::raft_group_replica::RaftGroupReplica;
-use super::routes::LeaderRoutes;
-use crate::Caller;
 use crate::context::Context;
-use crate::envelope::{PeerMessage, TxnMessage};
+use crate::envelope::PeerMessage;
 use crate::job::JobBody;
+use crate::letter::{LetterSource, TxnMessage};
 use crate::state::LogFill;
+use crate::{Caller, Effect};
 
 /// Inputs that arrive during an election or a leadership transfer are held: at most this many, and
 /// for about as long as an election takes.
@@ -29,6 +29,8 @@ pub(super) struct Leadership {
     /// arrived.
     held: VecDeque<(Instant, LeaderInput)>,
     pub requests: u64,
+    /// What the leader has done about the entry that is being applied.
+    pub answers: Vec<Effect>,
 }
 
 enum LeaderInput {
@@ -62,26 +64,31 @@ impl RaftGroupReplica {
         }
     }
 
-    /// Handles the message if we lead. Otherwise relays it to the leader, or holds it until there is one.
+    /// Handles the letter if we lead. Otherwise relays it to the leader, or holds it until there is one.
+    /// Returns `None` if it is malformed.
     #[inline]
-    pub fn admit_message(&mut self, txn: TxnMessage, cx: &mut Context) {
-        let is_open = self.is_open(cx);
-        let is_foreign =
-            txn.reservation > 0 && !self.applier.state.reservations().has_version(txn.reservation);
-        if is_open && (is_foreign || self.has_foreign_map(cx)) {
-            return;
-        }
-        if is_open
-            && let Some(leader_state) = &mut self.leadership.state
-            && !self.scanner.holds_back(&txn.message, cx)
-            && !(matches!(txn.message, Message::Prepare { .. }) && cx.log_fill() == LogFill::Full)
+    pub fn admit_letter(
+        &mut self,
+        source: &LetterSource,
+        letter: &[u8],
+        cx: &mut Context,
+    ) -> Option<()> {
+        let (is_open, state) = (self.is_open(cx), &self.applier.state);
+        let Some(leader_state) = self.leadership.state.as_mut().filter(|_| is_open) else {
+            return self.relay_or_hold(source, letter, cx);
+        };
+        if source.reservation > 0 && !state.reservations().has_version(source.reservation)
+            || leader_state.numbering.conflicts(state, &cx.state.map)
         {
-            self.leadership.requests += 1;
-            let (reads, state) = (&mut cx.state.read_budget, &self.applier.state);
-            leader_state.receive(txn.from, txn.message, reads, state, cx.now.instant);
-        } else {
-            self.relay_or_hold(txn, cx);
+            return Some(());
         }
+        if Message::is_prepare(letter)
+            && (self.scanner.holds_back(letter, cx) || cx.log_fill() == LogFill::Full)
+        {
+            return self.relay_or_hold(source, letter, cx);
+        }
+        self.leadership.requests += 1;
+        leader_state.receive(source.from, letter, state, cx)
     }
 
     /// Whether we lead, and take new work.
@@ -93,15 +100,22 @@ impl RaftGroupReplica {
     }
 
     #[cold]
-    fn relay_or_hold(&mut self, txn: TxnMessage, cx: &mut Context) {
+    fn relay_or_hold(
+        &mut self,
+        &source: &LetterSource,
+        letter: &[u8],
+        cx: &mut Context,
+    ) -> Option<()> {
+        let mut txn = TxnMessage { source, message: Message::read(letter)? };
         match self.raft.leader().filter(|leader| *leader != cx.id()) {
-            Some(_) if txn.relayed => {}
+            Some(_) if source.relayed => {}
             Some(leader) => {
-                let relayed = TxnMessage { relayed: true, ..txn };
-                cx.send(leader, self.id().into(), PeerMessage::Txn(relayed));
+                txn.source.relayed = true;
+                cx.send(leader, self.id().into(), PeerMessage::Txn(txn));
             }
             None => self.hold(LeaderInput::Txn(txn), cx),
         }
+        Some(())
     }
 
     fn hold(&mut self, input: LeaderInput, cx: &mut Context) {
@@ -113,8 +127,8 @@ impl RaftGroupReplica {
     }
 
     /// If we lead, serves reads, sends the commit protocol's messages and proposes its commands.
-    pub fn lead(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
-        self.update_leader_state(routes, cx);
+    pub fn lead(&mut self, cx: &mut Context) {
+        self.update_leader_state(cx);
         let is_ending = self.raft.transferee().is_some();
         let Some(leader_state) = &mut self.leadership.state else {
             if is_ending {
@@ -127,10 +141,10 @@ impl RaftGroupReplica {
         self.scanner.serve(&mut leader_state.reads.scans, &mut self.applier.state, cx);
         let state = &self.applier.state;
         if is_ending {
-            leader_state.flush_lingering(state, routes, cx);
+            leader_state.flush_lingering(state, cx);
         }
-        leader_state.run_actions(state, routes, cx);
-        if leader_state.rounds.is_wanted() {
+        leader_state.announce_attempts(state, cx);
+        if leader_state.rounds().is_wanted() {
             leader_state.advance_rounds(state, &mut self.raft, cx);
         }
         while self.raft.can_propose()
@@ -141,7 +155,7 @@ impl RaftGroupReplica {
         }
         // The successor must get every command, and some wait for the end of the round.
         if is_ending && !cx.state.is_mid_round {
-            self.raft.advance_leader_transfer(!leader_state.rounds.is_open());
+            self.raft.advance_leader_transfer(!leader_state.rounds().is_open());
         }
     }
 
@@ -166,9 +180,9 @@ impl RaftGroupReplica {
     }
 
     /// Answers everyone who still waits.
-    pub fn end_leadership(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+    pub fn end_leadership(&mut self, cx: &mut Context) {
         if let Some(leader_state) = self.leadership.state.take() {
-            leader_state.step_down(None, &self.applier.state, routes, cx);
+            leader_state.step_down(None, &self.applier.state, cx);
         }
         self.leadership.held.drain(..).for_each(|(_, input)| input.refuse(BUSY, cx));
     }
@@ -193,12 +207,12 @@ impl RaftGroupReplica {
         self.leadership.state.as_ref().is_some_and(|it| it.would_be_stuck(plan))
     }
 
-    /// Returns whether there are now actions to run.
-    pub fn shed_stuck(&mut self, room: usize, now: Instant) -> bool {
+    /// Returns whether there is now work for [`Self::lead`].
+    pub fn shed_stuck(&mut self, room: usize, cx: &mut Context) -> bool {
         self.leadership
             .state
             .as_mut()
-            .is_some_and(|it| it.shed_stuck(room, &self.applier.state, now))
+            .is_some_and(|it| it.shed_stuck(room, &self.applier.state, cx))
     }
 
     /// False while we lead, and late votes limit our batches to those that are in flight.
@@ -239,9 +253,9 @@ impl RaftGroupReplica {
     }
 
     /// Proposes the command if we lead in `term`.
-    pub fn propose_for_tier(&mut self, term: Term, command: Box<TierCommand>) {
+    pub fn propose_for_tier(&mut self, term: Term, command: Box<TierCommand>, cx: &Context) {
         if let Some(leader_state) = self.leadership.state.as_mut().filter(|it| it.term == term) {
-            leader_state.propose(RaftGroupCommand::Tier(command));
+            leader_state.propose(RaftGroupCommand::Tier(command), cx);
         }
     }
 
@@ -266,17 +280,17 @@ impl RaftGroupReplica {
     pub fn on_leaders_changed(
         &mut self,
         new_leaders: &BTreeSet<RaftGroupId>,
-        now: Instant,
+        cx: &mut Context,
     ) -> bool {
         self.leadership
             .state
             .as_mut()
-            .is_some_and(|it| it.on_leaders_changed(new_leaders, &self.applier.state, now))
+            .is_some_and(|it| it.on_leaders_changed(new_leaders, &self.applier.state, cx))
     }
 
     /// Creates or drops the leader state to match Raft's role, and retries the held inputs once
     /// there is a leader.
-    pub fn update_leader_state(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+    pub fn update_leader_state(&mut self, cx: &mut Context) {
         // A leader must not propose until it knows cluster time, because each entry carries that
         // time.
         let term = self.raft.established_term().filter(|_| cx.state.clock.is_some());
@@ -284,7 +298,7 @@ impl RaftGroupReplica {
             self.leadership.state.take_if(|leader_state| Some(leader_state.term) != term)
         {
             let successor = self.raft.leader().or(self.raft.transferee());
-            ended.step_down(successor, &self.applier.state, routes, cx);
+            ended.step_down(successor, &self.applier.state, cx);
         }
         if let (None, Some(term)) = (&self.leadership.state, term) {
             if cx.peers(self.id().into()).is_empty() {
@@ -303,7 +317,9 @@ impl RaftGroupReplica {
                     LeaderInput::Job { caller, body, deadline } => {
                         self.admit_job(caller, body, deadline, cx)
                     }
-                    LeaderInput::Txn(txn) => self.admit_message(txn, cx),
+                    LeaderInput::Txn(TxnMessage { source, message }) => {
+                        _ = self.admit_letter(&source, &message.letter(), cx);
+                    }
                 }
             }
         }

@@ -10,7 +10,7 @@
 //!   and `vote_window` their number while other leaders are behind.
 //! - `leadership` refuses or holds it, unless this node leads the group.
 //! - `leader_state` gives a batch to two-phase commit, and a read to `reads`.
-//! - `entry` gathers the resulting commands into log entries, and `applier` applies those that
+//! - `leader_host` sends the resulting letters, `entry` gathers the commands into log entries, and `applier` applies those that
 //!   commit.
 //!
 //! In the background, `maintenance` starts checkpoints and trims the log, `checkpoints` writes them
@@ -29,6 +29,7 @@ pub(crate) mod entry;
 mod follower_pages;
 mod hot_partition;
 mod in_flight;
+mod leader_host;
 mod leader_state;
 mod leadership;
 mod maintenance;
@@ -73,11 +74,12 @@ use self::migration::MigratingReplica;
 pub use self::migration::Migration;
 use self::raft_group_replica::RaftGroupReplica;
 use self::replica_table::{RaftGroupSlot, ReplicaTable};
-use self::routes::LeaderRoutes;
+pub(crate) use self::routes::LeaderRoutes;
 use self::snapshot_transfer::TransferThrottle;
 use crate::context::{Context, WorkerState};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
+use crate::letter::{LetterSource, TxnMessage};
 use crate::local_message::LocalMessage;
 use crate::message;
 use crate::record::LogEntry;
@@ -100,7 +102,6 @@ pub(crate) struct Shard {
     new_leaders: BTreeSet<RaftGroupId>,
     admission: AdmissionQueue,
     in_flight: InFlightBudget,
-    routes: LeaderRoutes,
     throttle: TransferThrottle,
     defragmenter: Defragmenter,
     maintenance: Maintenance,
@@ -318,7 +319,7 @@ impl Shard {
                 self.with_replica(order.group, |it| it.begin_rebuild(order, cx))
             }
             Input::Tier { group, term, command } => {
-                self.with_replica(group.into(), |it| it.propose_for_tier(term, command))
+                self.with_replica(group.into(), |it| it.propose_for_tier(term, command, cx))
             }
             Input::ListUnsettled { caller, rebuilt } => {
                 let unsettled =
@@ -365,12 +366,11 @@ impl Shard {
         }
         if !self.new_leaders.is_empty() {
             let new_leaders = std::mem::take(&mut self.new_leaders);
-            self.replicas
-                .visit_all(|replica| replica.on_leaders_changed(&new_leaders, cx.now.instant));
+            self.replicas.visit_all(|replica| replica.on_leaders_changed(&new_leaders, cx));
         }
         let mut proven = Vec::new();
         self.replicas.process_ready(cx.state.is_mid_round, |replica| {
-            replica.process_ready(&mut self.routes, cx);
+            replica.process_ready(cx);
             proven.extend(replica.raft.take_proven(cx));
         });
         cx.state.wal.close_chunk(cx.now.instant, cx.effects);
@@ -417,10 +417,52 @@ impl Shard {
             }
         }
         let Some(replica) = self.replicas.mark_ready(id) else {
-            let leader = self.routes.choose(id, false, cx).filter(|leader| *leader != cx.id());
+            let leader = routes::guess(id, cx).filter(|leader| *leader != cx.id());
             return cx.refuse(caller, NotAttempted::not_leader(id, leader));
         };
         replica.admit_job(caller, body, deadline, cx);
+    }
+
+    /// Handles a letter for the leader of the group `id`. Returns `None` if it is malformed.
+    #[inline]
+    pub fn receive_letter(
+        &mut self,
+        from: NodeId,
+        id: RaftGroupId,
+        source: &LetterSource,
+        letter: &[u8],
+        cx: &mut Context,
+    ) -> Option<()> {
+        if self.is_halted {
+            return Some(());
+        }
+        if let RaftGroupSlot::Elsewhere(_) = self.replicas.slot(id) {
+            return self.forward_letter(from, id, source, letter, cx);
+        }
+        routes::confirm(source, from, cx);
+        if cx.state.read_budget.is_full() {
+            self.count_reads(cx);
+        }
+        let mut taken = Some(());
+        self.replicas.visit(id, |replica| {
+            taken = replica.admit_letter(source, letter, cx);
+            replica.leadership.state.as_ref().is_none_or(|it| it.has_work())
+        });
+        taken
+    }
+
+    #[cold]
+    fn forward_letter(
+        &mut self,
+        from: NodeId,
+        id: RaftGroupId,
+        &source: &LetterSource,
+        letter: &[u8],
+        cx: &mut Context,
+    ) -> Option<()> {
+        let message = kore_commit::Message::read(letter)?;
+        self.receive(from, id, PeerMessage::Txn(TxnMessage { source, message }), cx);
+        Some(())
     }
 
     /// Handles a peer's message for the group `id`.
@@ -434,15 +476,8 @@ impl Shard {
             return cx.forward(to, Input::Peer { from, envelope: Envelope { group, body } });
         }
         match body {
-            PeerMessage::Txn(txn) => {
-                self.routes.confirm(&txn, from, cx);
-                if cx.state.read_budget.is_full() {
-                    self.count_reads(cx);
-                }
-                self.replicas.visit(id, |replica| {
-                    replica.admit_message(txn, cx);
-                    replica.leadership.state.as_ref().is_none_or(|it| it.has_work())
-                });
+            PeerMessage::Txn(TxnMessage { source, message }) => {
+                _ = self.receive_letter(from, id, &source, &message.letter(), cx);
             }
             // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
             PeerMessage::Replica(message::Message::ReadIndex(request)) => {
@@ -493,15 +528,15 @@ impl Shard {
             LocalMessage::MapConfirmed => self.follow_map(cx),
             LocalMessage::MapChecked => self.replicas.visit_all(|it| !it.raft.is_proven()),
             LocalMessage::PeerDown(peer) => {
-                self.routes.note_down(peer, cx.now.instant);
+                cx.state.routes.note_down(peer, cx.now.instant);
                 self.replicas.visit_all(|replica| replica.raft.note_peer_down(peer, cx));
             }
-            LocalMessage::PeerSilent(peer) => self.routes.note_down(peer, cx.now.instant),
+            LocalMessage::PeerSilent(peer) => cx.state.routes.note_down(peer, cx.now.instant),
             LocalMessage::Elected(group, leader) => {
-                self.routes.learn(group, leader, cx);
+                routes::learn(group, leader, cx);
                 self.new_leaders.insert(group);
             }
-            LocalMessage::Leaderless(group) => self.routes.note_leaderless(group),
+            LocalMessage::Leaderless(group) => cx.state.routes.note_leaderless(group),
             LocalMessage::MigrationDone(group) => _ = self.migrating.remove(&group),
             LocalMessage::TrustDisk => {
                 self.is_applying_trust = true;
@@ -552,7 +587,7 @@ impl Shard {
     fn tick(&mut self, cx: &mut Context) {
         self.admission.tick(cx);
         self.count_reads(cx);
-        self.in_flight.tick(&mut self.replicas, cx.state.config.queued_bytes, cx.now.instant);
+        self.in_flight.tick(&mut self.replicas, cx);
         self.tick_maintenance(cx);
         for replica in self.replicas.iter_mut() {
             replica.advance_transfer(&self.throttle, cx);
@@ -615,7 +650,7 @@ impl Shard {
             if replica.checkpoints.is_busy() {
                 self.closing.insert(id);
             }
-            replica.close(&mut self.routes, cx);
+            replica.close(cx);
         }
         cx.state.wal.append(id.into(), &WalRecord::Discard);
         cx.effects.extend(Effect::discard(id, cx.state.map.layout()));

@@ -11,7 +11,6 @@ use super::checkpoints::CheckpointPermits;
 use super::leader_state::BUSY;
 use super::leadership::Leadership;
 use super::rebuild::RebuildRecord;
-use super::routes::LeaderRoutes;
 use super::scans::{PendingScan, Scanner};
 use super::snapshot_steps::SnapshotSteps;
 use super::snapshot_transfer::SnapshotTransfer;
@@ -159,15 +158,15 @@ impl RaftGroupReplica {
 
     /// Serves reads, proposes, replicates and applies, and repeats that until nothing more can
     /// happen without another input.
-    pub fn process_ready(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
-        if self.raft.has_diverged() && !self.start_over(routes, cx) {
+    pub fn process_ready(&mut self, cx: &mut Context) {
+        if self.raft.has_diverged() && !self.start_over(cx) {
             return;
         }
         if self.raft.is_rebuilding() {
             self.advance_rebuild(cx);
         }
         loop {
-            self.lead(routes, cx);
+            self.lead(cx);
             self.raft.set_state_log_id(self.applier.last_applied());
             let state = self.applier.last_applied();
             self.applier.name_epoch(|| self.raft.first_term_of_epoch(state), cx.effects);
@@ -196,6 +195,9 @@ impl RaftGroupReplica {
                 transfer.note_committed(entry.payload.len(), cx);
             }
             let (mut cut, mut snapshot) = (None, None);
+            // The leader's answers follow the entry's events.
+            let effects = &mut self.leadership.answers;
+            let leader_cx = &mut Context { now: cx.now, state: cx.state, effects };
             let observe = |output, state: &RaftGroupState| {
                 if let ApplyOutput::Cut(id) = output {
                     if entry.index() <= self.recovered_to {
@@ -209,11 +211,12 @@ impl RaftGroupReplica {
                 } else if let ApplyOutput::Snapshot(command) = output {
                     snapshot = Some(command);
                 } else if let Some(leader_state) = &mut self.leadership.state {
-                    leader_state.observe(output, state, now);
+                    leader_state.observe(output, state, leader_cx);
                 }
             };
             self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
             cx.effects.extend(cut.into_iter().flatten());
+            cx.effects.append(&mut self.leadership.answers);
             self.backup_log.take(entry, now);
             if let Some(command) = snapshot {
                 self.on_snapshot_command(&command, cx);
@@ -257,10 +260,10 @@ impl RaftGroupReplica {
     }
 
     /// Answers everyone who still waits, and drops the replica.
-    pub fn close(mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+    pub fn close(mut self, cx: &mut Context) {
         self.snapshot_steps.refuse(Instant(u64::MAX), &BUSY, cx);
         self.refuse_follower_pages(Instant(u64::MAX), cx);
-        self.end_leadership(routes, cx);
+        self.end_leadership(cx);
     }
 
     /// Discards the state, the checkpoint and the log of a replica that has diverged, and its events
@@ -268,8 +271,8 @@ impl RaftGroupReplica {
     ///
     /// The checkpoint is first replaced with an empty one, and synced. If a crash could bring it
     /// back beside the new log, replay would apply new entries to it.
-    fn start_over(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) -> bool {
-        self.update_leader_state(routes, cx);
+    fn start_over(&mut self, cx: &mut Context) -> bool {
+        self.update_leader_state(cx);
         if self.checkpoints.is_busy() || self.checkpoints.waits_for_room(cx) {
             return false;
         }

@@ -5,14 +5,12 @@
 
 use std::time::Duration;
 
-use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
-use kore_commit::Message;
 use kore_model::{Instant, NodeId, RaftGroupId};
 use rand::seq::IndexedRandom;
 
 use crate::context::Context;
-use crate::envelope::{PeerMessage, TxnMessage};
+use crate::letter::LetterSource;
 
 /// A guess that is younger than this is kept, however many messages go unanswered.
 const GUESS_LIFETIME_MIN: Duration = Duration::from_millis(100);
@@ -21,10 +19,12 @@ const LEADER_SILENCE_MAX: Duration = Duration::from_millis(500);
 
 /// A shard's best guess at the leader of each Raft group.
 #[derive(Debug, Default)]
-pub(super) struct LeaderRoutes {
-    routes: HashMap<RaftGroupId, Route>,
-    /// When each peer was last found to have stopped.
+pub(crate) struct LeaderRoutes {
+    /// By the Raft group's number.
+    routes: Vec<Option<Route>>,
+    /// When each peer was last found to have stopped, and the latest of those times.
     down: HashMap<NodeId, Instant>,
+    last_down: Option<Instant>,
     /// The Raft groups whose replicas on this node have a leader.
     led: HashSet<RaftGroupId>,
 }
@@ -40,29 +40,12 @@ struct Route {
     detour: Option<NodeId>,
 }
 
-impl LeaderRoutes {
-    /// Updates the route from a message that `sender` delivered. The sender is the leader itself,
-    /// or a follower that relayed it.
-    pub fn confirm(&mut self, txn: &TxnMessage, sender: NodeId, cx: &Context) {
-        let (&TxnMessage { from, origin, relayed, .. }, now) = (txn, cx.now.instant);
-        let route = self.routes.entry(from).or_insert(Route::new(origin, now));
-        (route.guess, route.since) = (origin, now);
-        if !relayed {
-            (route.heard, route.detour) = (Some(now), None);
-        } else if route.heard.is_none_or(|heard| now - heard >= GUESS_LIFETIME_MIN) {
-            let replicas = cx.replicas(from.into()).iter().copied();
-            let followers = replicas.filter(|&node| node != origin && node != cx.id());
-            route.detour = followers.max_by_key(|&node| node == sender).or(route.detour);
-        }
-    }
+/// The node to send to, and another that gets a second copy.
+pub(super) type Path = (Option<NodeId>, Option<NodeId>);
 
-    /// Records that the Raft group has elected this leader.
-    pub fn learn(&mut self, group: RaftGroupId, leader: NodeId, cx: &Context) {
-        self.routes.insert(group, Route::new(leader, cx.now.instant));
-        // Without a replica we would never hear that it has lost its leader again.
-        if cx.holds(group.into()) {
-            self.led.insert(group);
-        }
+impl LeaderRoutes {
+    pub fn new(groups: u32) -> Self {
+        Self { routes: vec![None; groups as usize], ..Self::default() }
     }
 
     pub fn note_leaderless(&mut self, group: RaftGroupId) {
@@ -71,78 +54,125 @@ impl LeaderRoutes {
 
     /// Whether the Raft group is known to have a leader, however far behind that may be.
     pub fn is_led(&self, group: RaftGroupId, now: Instant) -> bool {
-        let heard = self.routes.get(&group).and_then(|route| route.heard);
+        let heard = self.get(group).and_then(|route| route.heard);
         self.led.contains(&group) || heard.is_some_and(|heard| now - heard < LEADER_SILENCE_MAX)
     }
 
     pub fn note_down(&mut self, peer: NodeId, now: Instant) {
         self.down.insert(peer, now);
+        self.last_down = Some(now);
     }
 
-    /// Chooses where to resend an Inquire, which may rightly get no answer. It tries a random
-    /// replica, so as to find a new leader in the end. It leaves the route alone, so that other
-    /// messages still go to a leader that is healthy.
-    fn choose_for_inquire(&mut self, to: RaftGroupId, cx: &mut Context) -> Option<NodeId> {
-        let guess = self.choose(to, false, cx)?;
-        if cx.now.instant - self.routes[&to].since < GUESS_LIFETIME_MIN {
-            return Some(guess);
-        }
-        let replicas = &cx.state.map.placement(to.into())?.replicas;
-        replicas.choose(&mut cx.state.rng).copied()
-    }
-
-    /// Returns the guessed leader. The guess first moves on to the next replica if the last message
-    /// went unanswered, or if the node is down or no longer holds the Raft group.
-    pub fn choose(&mut self, to: RaftGroupId, unanswered: bool, cx: &Context) -> Option<NodeId> {
-        self.route(to, unanswered, cx).map(|route| route.guess)
-    }
-
-    /// Sends the message to the group's leader, and a second copy by any detour.
     #[inline]
-    pub fn send(&mut self, to: RaftGroupId, txn: TxnMessage, is_resend: bool, cx: &mut Context) {
-        let detour = |routes: &Self| routes.routes.get(&to)?.detour;
-        let (node, detour) = match txn.message {
-            _ if to == txn.from => (Some(cx.id()), detour(self)),
-            Message::Inquire { .. } if is_resend => (self.choose_for_inquire(to, cx), detour(self)),
-            _ => {
-                self.route(to, is_resend, cx).map_or((None, None), |it| (Some(it.guess), it.detour))
-            }
-        };
-        let body = PeerMessage::Txn(txn);
-        if let Some(detour) = detour.filter(|&detour| Some(detour) != node) {
-            cx.send_copy(detour, to.into(), &body);
-        }
-        if let Some(node) = node {
-            cx.send(node, to.into(), body);
-        }
+    fn get(&self, group: RaftGroupId) -> Option<&Route> {
+        self.routes.get(group.0 as usize)?.as_ref()
     }
 
-    fn route(&mut self, to: RaftGroupId, unanswered: bool, cx: &Context) -> Option<&Route> {
-        let (now, replicas) = (cx.now.instant, || cx.replicas(to.into()));
-        let route = match self.routes.entry(to) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => {
-                unknown.insert(Route::new(cx.state.map.likely_leader(to.into())?, now))
-            }
-        };
-        let Route { guess, since, .. } = route;
-        let has_died = self.down.get(guess).is_some_and(|down| down >= since);
-        let is_doubtful = || {
-            // In a large cluster, only the map tells us of most nodes that are down.
-            let map = &cx.state.map;
-            let is_silent = map.is_large() && map.is_silent(*guess);
-            unanswered || is_silent || !cx.is_holder(*guess, to.into())
-        };
-        if has_died || (now - *since >= GUESS_LIFETIME_MIN && is_doubtful()) {
-            let next = replicas().iter().position(|node| node == guess).map_or(0, |at| at + 1);
-            (*guess, *since) = (replicas()[next % replicas().len()], now);
+    #[inline]
+    fn set(&mut self, group: RaftGroupId, route: Route) {
+        if let Some(place) = self.routes.get_mut(group.0 as usize) {
+            *place = Some(route);
         }
-        Some(route)
     }
+}
+
+/// Updates the route from a letter that `sender` delivered. The sender is the leader itself,
+/// or a follower that relayed it.
+#[inline]
+pub(super) fn confirm(source: &LetterSource, sender: NodeId, cx: &mut Context) {
+    let (&LetterSource { from, origin, relayed, .. }, now) = (source, cx.now.instant);
+    let mut route = Route { heard: Some(now), ..Route::new(origin, now) };
+    if relayed {
+        let known = cx.state.routes.get(from);
+        (route.heard, route.detour) = known.map_or((None, None), |it| (it.heard, it.detour));
+        if route.heard.is_none_or(|heard| now - heard >= GUESS_LIFETIME_MIN) {
+            let replicas = cx.replicas(from.into()).iter().copied();
+            let followers = replicas.filter(|&node| node != origin && node != cx.id());
+            route.detour = followers.max_by_key(|&node| node == sender).or(route.detour);
+        }
+    }
+    cx.state.routes.set(from, route);
+}
+
+/// Records that the Raft group has elected this leader.
+pub(super) fn learn(group: RaftGroupId, leader: NodeId, cx: &mut Context) {
+    cx.state.routes.set(group, Route::new(leader, cx.now.instant));
+    // Without a replica we would never hear that it has lost its leader again.
+    if cx.holds(group.into()) {
+        cx.state.routes.led.insert(group);
+    }
+}
+
+/// Chooses where the leader of `from` sends a letter for `to`.
+#[inline(always)]
+pub(super) fn choose_path(
+    from: RaftGroupId,
+    to: RaftGroupId,
+    unanswered: bool,
+    cx: &mut Context,
+) -> Path {
+    let routes = &cx.state.routes;
+    let is_fresh = |it: &&Route| {
+        cx.now.instant < it.since + GUESS_LIFETIME_MIN && routes.last_down < Some(it.since)
+    };
+    if to == from {
+        (Some(cx.id()), None)
+    } else if let Some(route) = routes.get(to).filter(is_fresh) {
+        route.path(route.guess)
+    } else {
+        reconsider(to, unanswered, cx).map_or((None, None), |route| route.path(route.guess))
+    }
+}
+
+/// Chooses where to resend an Inquire, which may rightly get no answer. It tries a random
+/// replica, so as to find a new leader in the end. It leaves the route alone, so that other
+/// messages still go to a leader that is healthy.
+pub(super) fn choose_for_inquire(to: RaftGroupId, cx: &mut Context) -> Path {
+    let Some(route) = reconsider(to, false, cx) else { return (None, None) };
+    if cx.now.instant - route.since < GUESS_LIFETIME_MIN {
+        return route.path(route.guess);
+    }
+    let replicas = cx.state.map.placement(to.into()).map_or(&[][..], |it| &it.replicas);
+    replicas.choose(&mut cx.state.rng).map_or((None, route.detour), |&node| route.path(node))
+}
+
+/// Returns the guessed leader.
+pub(super) fn guess(to: RaftGroupId, cx: &mut Context) -> Option<NodeId> {
+    reconsider(to, false, cx).map(|route| route.guess)
+}
+
+/// Moves the guess on to the next replica if the last message went unanswered, or if the node is down or no
+/// longer holds the Raft group.
+#[inline(never)]
+fn reconsider(to: RaftGroupId, unanswered: bool, cx: &mut Context) -> Option<Route> {
+    let (now, map, routes) = (cx.now.instant, &cx.state.map, &cx.state.routes);
+    let mut route = match routes.get(to) {
+        Some(&known) => known,
+        None => Route::new(map.likely_leader(to.into())?, now),
+    };
+    let Route { guess, since, .. } = &mut route;
+    let has_died = routes.down.get(guess).is_some_and(|down| down >= since);
+    let is_doubtful = || {
+        // In a large cluster, only the map tells us of most nodes that are down.
+        let is_silent = map.is_large() && map.is_silent(*guess);
+        unanswered || is_silent || !cx.is_holder(*guess, to.into())
+    };
+    if has_died || (now - *since >= GUESS_LIFETIME_MIN && is_doubtful()) {
+        let replicas = cx.replicas(to.into());
+        let next = replicas.iter().position(|node| node == guess).map_or(0, |at| at + 1);
+        (*guess, *since) = (replicas[next % replicas.len()], now);
+    }
+    cx.state.routes.set(to, route);
+    Some(route)
 }
 
 impl Route {
     fn new(guess: NodeId, now: Instant) -> Self {
         Self { guess, since: now, heard: None, detour: None }
+    }
+
+    #[inline(always)]
+    fn path(&self, node: NodeId) -> Path {
+        (Some(node), self.detour.filter(|&detour| detour != node))
     }
 }

@@ -200,10 +200,10 @@ impl Scanner {
     }
 
     /// Whether the message must wait, so that a scan can take its snapshot.
-    pub fn holds_back(&self, message: &Message, cx: &Context) -> bool {
-        let (Some(drain), Message::Prepare { sub_batch, .. }) = (&self.drain, message) else {
-            return false;
-        };
+    #[inline]
+    pub fn holds_back(&self, letter: &[u8], cx: &Context) -> bool {
+        let Some(drain) = &self.drain else { return false };
+        let Some(Message::Prepare { sub_batch, .. }) = Message::read(letter) else { return false };
         let layout = cx.state.map.layout();
         cx.now.instant < drain.until
             && drain.scans.iter().any(|(it, scan)| sub_batch.writes_into(*it, scan, layout))

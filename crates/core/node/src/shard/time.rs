@@ -5,17 +5,17 @@
 //! batch's Prepares, and is over before its Decide and its Resolves are made. A remote
 //! coordinator tells home that it has sent Prepares, so that home's round can run beside them too.
 //!
-//! A participant's TTL begins with its vote, whose entry does not wait. So the vote does.
+//! A participant's TTL begins with its vote, whose entry does not wait. So the vote does. Any other vote that is
+//! ready before its round has ended is sent, and its Resolve waits instead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_commit::{Message, TxnAction};
+use kore_commit::Message;
 use kore_model::{Instant, RaftGroupId};
 use kore_partition::{
-    ApplyPosition, Attempt, RaftGroupCommand, RaftGroupState, ReadTime, TimeBounds, Unordered,
-    Vote, rare,
+    ApplyPosition, Attempt, RaftGroupCommand, RaftGroupState, ReadTime, TimeBounds, Vote, rare,
 };
 use kore_time::{LEAP_MIN, LoggedTime, NodeTime, Timekeeper};
 use smallvec::SmallVec;
@@ -29,12 +29,15 @@ use crate::replica::RaftGroup;
 /// A batch is not dated by bounds that are further apart than this, unless a fresh round leaves them so.
 const SPREAD_MAX: Duration = Duration::from_secs(1);
 
+/// A vote, with the round that it waits for and its coordinator.
+type HeldVote = (u64, RaftGroupId, Message);
+
 /// One leader's rounds for time, and the commands that follow from them.
 #[derive(Debug)]
 pub(super) struct LeaderTime {
     keeper: Timekeeper,
-    /// The attempts whose rounds have yet to end.
-    unchecked: Unordered<HashMap<Attempt, u64>>,
+    /// The rounds that had not ended when votes were sent, each with the lowest position of those.
+    unchecked: BTreeMap<u64, ApplyPosition>,
     /// The attempts that each remote coordinator has said are begun, in order, each with a round that
     /// began later. Of those whose rounds have ended, only the last is needed.
     begun: HashMap<RaftGroupId, SmallVec<[(Attempt, u64); 2]>>,
@@ -52,7 +55,7 @@ pub(super) struct LeaderTime {
     leap: Option<Box<kore_time::Leap>>,
     is_leaping: bool,
     /// The votes that wait for their rounds, and the last round that had ended when they were looked at.
-    held_votes: (BTreeMap<Attempt, Vote>, u64),
+    held_votes: (Vec<HeldVote>, u64),
     /// The intents up to here are an earlier leader's, or our time has leapt since they were stamped.
     settled_at: ApplyPosition,
 }
@@ -62,7 +65,7 @@ impl LeaderTime {
         let keeper = Timekeeper::new(state.time_basis().unwrap_or_default());
         Self {
             keeper,
-            unchecked: Unordered::default(),
+            unchecked: BTreeMap::new(),
             begun: HashMap::new(),
             last_round: 0,
             last_remote_round: 0,
@@ -75,11 +78,6 @@ impl LeaderTime {
             held_votes: Default::default(),
             settled_at: state.position(),
         }
-    }
-
-    /// Begins the round for a batch that we coordinate, as its Prepares go out.
-    pub fn note_prepare_sent(&mut self, attempt: Attempt, rounds: &mut Rounds) {
-        self.unchecked.entry(attempt).or_insert_with(|| rounds.want());
     }
 
     /// Begins the round for a remote coordinator's attempts up to this one.
@@ -103,88 +101,84 @@ impl LeaderTime {
         begun.find_map(|&(it, round)| covers(it).then_some(round))
     }
 
-    /// Returns the command to log in place of this one, and the round that it must wait for, or 0.
-    pub fn schedule(
-        &mut self,
-        mut command: RaftGroupCommand,
-        state: &RaftGroupState,
-        rounds: &mut Rounds,
-        now: Instant,
-    ) -> (RaftGroupCommand, u64) {
-        let round = match command {
-            RaftGroupCommand::Prepare { attempt, priority, sub_batch } => {
-                // This also keeps the attempt's Resolve behind its Prepare.
-                let round = rounds.want();
-                self.unchecked.insert(attempt, round);
-                if !state.needs_checked_time(&sub_batch) {
-                    return (
-                        RaftGroupCommand::UncheckedPrepare { attempt, priority, sub_batch },
-                        0,
-                    );
-                }
-                self.last_round = round;
-                return (RaftGroupCommand::Prepare { attempt, priority, sub_batch }, round);
-            }
-            RaftGroupCommand::TtlPrepare { attempt, ref sub_batch, ref mut is_checked, .. } => {
-                let round = rounds.want();
-                self.unchecked.insert(attempt, round);
-                *is_checked = state.needs_checked_time(sub_batch);
-                is_checked.then_some(round)
-            }
-            // These are applied in the order in which they were admitted (rule 13).
-            RaftGroupCommand::Decide(ref decide) if decide.attempt.is_remote() => {
-                let round = self.round_since_begun(decide.attempt).unwrap_or_else(|| rounds.want());
-                self.last_remote_round = round.max(self.last_remote_round);
-                Some(self.last_remote_round)
-            }
-            RaftGroupCommand::Decide(ref decide) if !decide.participants.is_empty() => {
-                self.unchecked.remove(&decide.attempt)
-            }
-            RaftGroupCommand::Decide(_) => Some(rounds.want()),
-            // An earlier leader's Prepare is covered by the round with which our term began.
-            RaftGroupCommand::Resolve { attempt, .. }
-            | RaftGroupCommand::TtlResolve { attempt, .. } => self.unchecked.remove(&attempt),
-            // An entry's time goes little further than the last round has checked.
-            _ if now - self.checked > LEAP_MIN / 2 => Some(rounds.want()),
-            // These apply only batches that were checked before they were logged. They overtake nothing.
-            _ => Some(self.last_round),
-        };
-        self.last_round = self.last_round.max(round.unwrap_or(0));
-        (command, round.unwrap_or(0))
+    /// The round for a remote coordinator's Decide. Those are applied in the order in which they were admitted (rule 13).
+    pub fn round_for_remote(&mut self, attempt: Attempt, rounds: &mut Rounds) -> u64 {
+        let round = self.round_since_begun(attempt).unwrap_or_else(|| rounds.want());
+        self.last_remote_round = round.max(self.last_remote_round);
+        self.last_remote_round
     }
 
-    /// Returns the action, unless it is a vote that begins a TTL by a time that has yet to be checked. If
+    /// The round for a command that applies only batches that were checked before they were logged. It overtakes nothing.
+    pub fn round_for_others(&mut self, rounds: &mut Rounds, now: Instant) -> u64 {
+        // An entry's time goes little further than the last round has checked.
+        if now - self.checked > LEAP_MIN / 2 {
+            self.last_round = rounds.want();
+        }
+        self.last_round
+    }
+
+    /// Notes that a command waits for this round.
+    #[inline]
+    pub fn note_awaited(&mut self, round: u64) {
+        self.last_round = self.last_round.max(round);
+    }
+
+    /// The round for a Resolve of the intent at `position`. An earlier leader's vote is covered by the round
+    /// with which our term began.
+    #[inline]
+    pub fn round_for_resolve(&self, position: ApplyPosition) -> u64 {
+        if self.unchecked.is_empty() {
+            return 0;
+        }
+        self.unchecked
+            .iter()
+            .rfind(|&(_, &lowest)| lowest <= position)
+            .map_or(0, |(&round, _)| round)
+    }
+
+    /// Whether the vote may be sent, which it may not if it begins a TTL by a time that has yet to be checked. If
     /// that time may have been stale, the vote becomes a conflict, and the batch is prepared again.
-    pub fn check_vote<C>(
+    #[inline]
+    pub fn may_send(
         &mut self,
-        mut action: TxnAction<C>,
+        message: &mut Message,
+        round: u64,
+        rounds: &Rounds,
         state: &RaftGroupState,
         cx: &Context,
-    ) -> Option<TxnAction<C>> {
-        if let TxnAction::Send { message: Message::Vote { attempt, vote }, .. } = &mut action
-            && let Vote::Yes { position, .. } = *vote
+    ) -> bool {
+        let Message::Vote { attempt, vote, .. } = message else { return true };
+        let Vote::Yes { position, .. } = *vote else { return true };
+        let is_checked = round <= rounds.confirmed();
+        let may_be_stale = position <= self.settled_at;
+        if (may_be_stale || !is_checked || !self.keeper.is_settled(node_time(cx)))
             && state.begins_ttl(*attempt)
         {
-            if position <= self.settled_at {
+            if may_be_stale {
                 *vote = Vote::Conflict;
-            } else if self.unchecked.contains_key(attempt) || !self.keeper.is_settled(node_time(cx))
-            {
-                self.held_votes.0.insert(*attempt, std::mem::replace(vote, Vote::Conflict));
-                return None;
             }
+            return may_be_stale;
         }
-        Some(action)
+        if !is_checked {
+            let lowest = self.unchecked.entry(round).or_insert(position);
+            *lowest = position.min(*lowest);
+        }
+        true
+    }
+
+    pub fn hold_vote(&mut self, round: u64, to: RaftGroupId, vote: Message) {
+        self.held_votes.0.push((round, to, vote));
+    }
+
+    pub fn has_held_votes(&self) -> bool {
+        !self.held_votes.0.is_empty()
     }
 
     /// Gives the held votes back to be checked again, if another round has ended.
-    pub fn release_votes<C>(&mut self, rounds: &Rounds, actions: &mut Vec<TxnAction<C>>) {
+    pub fn take_held_votes(&mut self, rounds: &Rounds) -> Vec<HeldVote> {
         let (votes, ended) = &mut self.held_votes;
-        if std::mem::replace(ended, rounds.confirmed()) < rounds.confirmed() {
-            actions.extend(std::mem::take(votes).into_iter().map(|(attempt, vote)| {
-                let message = Message::Vote { attempt, vote };
-                TxnAction::Send { to: attempt.coordinator(), message, is_resend: false }
-            }));
-        }
+        let has_ended = std::mem::replace(ended, rounds.confirmed()) < rounds.confirmed();
+        if has_ended { std::mem::take(votes) } else { Vec::new() }
     }
 
     /// Ends and begins ReadIndex rounds, including one to ask what the followers have measured.
@@ -210,7 +204,7 @@ impl LeaderTime {
         if confirmed > before {
             self.checked = cx.now.instant;
             if !self.unchecked.is_empty() {
-                self.unchecked.retain(|_, round| *round > confirmed);
+                self.unchecked.retain(|&round, _| round > confirmed);
             }
         }
         if self.settling.is_some_and(|round| round <= confirmed && is_applied) {

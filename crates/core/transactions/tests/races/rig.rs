@@ -178,7 +178,7 @@ impl Rig {
     pub fn pass(&mut self, span: Duration) {
         self.now = self.now + span;
         for nth in 0..self.groups.len() {
-            self.apply(self.groups[nth].0.id(), &RaftGroupCommand::Sweep);
+            self.apply(self.groups[nth].0.id(), EntryBuilder::new(&RaftGroupCommand::Sweep));
         }
     }
 
@@ -196,7 +196,7 @@ impl Rig {
         let id = &mut self.catalog.streams.get_mut("out").unwrap().id;
         let old = Collection::Stream(std::mem::replace(id, StreamId(id.0 + 1)));
         for nth in 0..self.groups.len() {
-            self.apply(self.groups[nth].0.id(), &RaftGroupCommand::Drop(old));
+            self.apply(self.groups[nth].0.id(), EntryBuilder::new(&RaftGroupCommand::Drop(old)));
         }
     }
 
@@ -255,14 +255,20 @@ impl Rig {
         let mut reply = None;
         while let Some((from, action)) = self.actions.pop_front() {
             match action {
-                TxnAction::Propose(command) => self.apply(from, &command),
+                TxnAction::Propose(command) => {
+                    let mut entry = EntryBuilder::empty(0);
+                    entry.commands().extend(command);
+                    self.apply(from, entry);
+                }
                 TxnAction::Send { message: Message::Resolve { .. }, .. }
                     if self.delayed.is_some() =>
                 {
                     self.delayed.as_mut().unwrap().push((from, action))
                 }
-                TxnAction::Send { to, message, .. } => self.act(to, |leader, cx| {
-                    leader.receive(from, message, &mut ReadBudget::new(0, []), cx)
+                TxnAction::Send { to, message } => self.act(to, |leader, cx| {
+                    leader
+                        .receive(from, &message.letter(), &mut ReadBudget::new(0, []), cx)
+                        .unwrap()
                 }),
                 TxnAction::Reply { response, .. } => reply = Some(response),
                 other => panic!("{other:?}"),
@@ -271,9 +277,8 @@ impl Rig {
         reply
     }
 
-    fn apply(&mut self, at: RaftGroupId, command: &RaftGroupCommand) {
-        let entry =
-            EntryBuilder::new(command).finish(TimeBounds { earliest: self.now, latest: self.now });
+    fn apply(&mut self, at: RaftGroupId, entry: EntryBuilder) {
+        let entry = entry.finish(TimeBounds { earliest: self.now, latest: self.now });
         let (state, mut outputs, mut events) =
             (&mut self.groups[at.0 as usize].0, Vec::new(), Vec::new());
         state.apply(state.term(), &entry.into(), |output, _| outputs.push(output)).unwrap();
@@ -304,7 +309,7 @@ impl Rig {
 
     fn act(&mut self, at: RaftGroupId, act: impl FnOnce(&mut TxnLeader<()>, &mut TxnContext<()>)) {
         let ((state, leader), mut actions) = (&mut self.groups[at.0 as usize], Vec::new());
-        let cx = &mut TxnContext { now: Instant(0), state, actions: &mut actions };
+        let cx = &mut TxnContext { now: Instant(0), state, host: &mut actions };
         act(leader.get_or_insert_with(|| TxnLeader::new(state.term(), cx)), cx);
         self.actions.extend(actions.into_iter().map(|action| (at, action)));
     }

@@ -36,6 +36,8 @@ struct Scenario {
     timeout: Option<Duration>,
     /// Whether Raft group 0 starts with a deposed leader beside its own.
     has_deposed: bool,
+    /// How many of `sends` have run to their ends before the search begins.
+    earlier: usize,
     /// What can come of running the batches one at a time.
     serial: HashSet<Outcome>,
 }
@@ -70,6 +72,11 @@ impl Scenario {
     fn copy_to(mut self, home: u32) -> Self {
         self.sends.push((self.batches.len() - 1, RaftGroupId(home)));
         self
+    }
+
+    /// Runs the batches so far first. Their coordinators then rely on watermarks.
+    fn then(self) -> Self {
+        Self { earlier: self.sends.len(), ..self }
     }
 
     fn after_an_election(self) -> Self {
@@ -118,8 +125,11 @@ impl Model for Scenario {
             if self.has_deposed {
                 world.cluster.elect(RaftGroupId(0), 0);
             }
-            for &(batch, home) in &self.sends {
+            for (nth, &(batch, home)) in self.sends.iter().enumerate() {
                 world.submit(self, batch, home, self.timeout);
+                if nth < self.earlier {
+                    promises::run_to_completion(self, &mut world);
+                }
             }
             world
         };

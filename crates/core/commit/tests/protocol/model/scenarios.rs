@@ -134,3 +134,26 @@ fn a_remote_coordinator_and_a_rival_with_an_intent_at_its_home() {
         .send(1, 1, "if bob@1 absent, put ann@0 on")
         .check();
 }
+
+#[test]
+fn two_batches_whose_votes_carry_watermarks() {
+    Scenario::new(2, 1)
+        .send(0, 0, "put first@1 paid")
+        .then()
+        .send(0, 0, "put ann@1 paid, emit ann@0")
+        .send(0, 0, "put bob@1 paid, emit bob@0")
+        .check();
+}
+
+#[test]
+fn a_remote_coordinator_that_relies_on_watermarks() {
+    Scenario::new(2, 0)
+        .send(0, 0, "put first@1 paid")
+        .via(1)
+        .then()
+        .send(0, 0, "put ann@1 paid, emit ann@0")
+        .via(1)
+        .send(0, 0, "put bob@1 paid, emit bob@0")
+        .via(1)
+        .check();
+}

@@ -4,9 +4,11 @@ use std::fmt;
 
 use kore_commit::Message;
 use kore_model::{AbortReason, FoundState, NotAttempted, Receipt, Response, Row, WriteResult};
-use kore_partition::{Ack, DecideResult, Decision, RaftGroupCommand, Vote};
+use kore_partition::{
+    Ack, Attempt, BatchCommand, DecideResult, Decision, ForgetCommand, RaftGroupCommand, Vote,
+};
 
-use crate::cluster::{Cluster, Envelope, partitions};
+use crate::cluster::{Cluster, Command, Envelope, partitions};
 
 impl Envelope {
     pub(super) fn matches(&self, pattern: &str) -> bool {
@@ -19,16 +21,21 @@ impl fmt::Display for Envelope {
         write!(f, "p{} → p{} ", self.from, self.to)?;
         let (what, attempt) = match &self.message {
             Message::Prepare { attempt, .. } => ("prepare", attempt),
-            Message::Vote { attempt, vote: Vote::Yes { .. } } => ("vote yes", attempt),
-            Message::Vote { attempt, vote: Vote::No { .. } } => ("vote no", attempt),
-            Message::Vote { attempt, vote: Vote::Duplicate(_) } => ("vote duplicate", attempt),
-            Message::Vote { attempt, vote: Vote::Conflict } => ("vote conflict", attempt),
-            Message::Vote { attempt, vote: Vote::InDoubt } => ("vote in-doubt", attempt),
+            Message::Vote { attempt, vote: Vote::Yes { .. }, .. } => ("vote yes", attempt),
+            Message::Vote { attempt, vote: Vote::No { .. }, .. } => ("vote no", attempt),
+            Message::Vote { attempt, vote: Vote::Duplicate(_), .. } => ("vote duplicate", attempt),
+            Message::Vote { attempt, vote: Vote::Conflict, .. } => ("vote conflict", attempt),
+            Message::Vote { attempt, vote: Vote::InDoubt, .. } => ("vote in-doubt", attempt),
+            Message::Resolve {
+                attempt, decision: Decision::Commit(_), wants_ack: false, ..
+            } => {
+                return write!(f, "commit {attempt}, with no ack");
+            }
             Message::Resolve { attempt, decision, .. } => (resolve(decision), attempt),
             Message::Ack { attempt, ack: Ack::OffsetsAssigned(_) } => ("ack assigned", attempt),
             Message::Ack { attempt, ack: Ack::Resolved } => ("ack resolved", attempt),
             Message::Inquire { attempt, .. } => ("inquire", attempt),
-            Message::Decide { decide, .. } => ("decide", &decide.attempt),
+            Message::Decide { attempt, .. } => ("decide", attempt),
             Message::Decided { attempt, result: DecideResult::Conflict, .. } => {
                 ("result conflict", attempt)
             }
@@ -39,36 +46,34 @@ impl fmt::Display for Envelope {
             Message::Reopen { attempt } => ("reopen", attempt),
             Message::Open { .. } => return f.write_str("open session"),
             Message::Opened { .. } => return f.write_str("session opened"),
-            Message::AllResolved(attempts) => return write!(f, "all-resolved {}", list(attempts)),
+            Message::AllResolved(runs) => {
+                return write!(f, "all-resolved {}", list(runs.iter().map(forgotten)));
+            }
         };
         write!(f, "{what} {attempt}")
     }
 }
 
-pub fn command(command: &RaftGroupCommand) -> String {
-    match command {
-        RaftGroupCommand::Prepare { attempt, .. }
-        | RaftGroupCommand::TtlPrepare { attempt, .. }
-        | RaftGroupCommand::UncheckedPrepare { attempt, .. } => format!("prepare {attempt}"),
-        RaftGroupCommand::Decide(decide) => format!("decide {}", decide.attempt),
-        RaftGroupCommand::Complete { attempt, .. } => format!("complete {attempt}"),
-        RaftGroupCommand::Resolve { attempt, decision, .. }
-        | RaftGroupCommand::TtlResolve { attempt, decision, .. } => {
-            format!("{} {attempt}", resolve(decision))
+pub fn command(command: &Command) -> String {
+    let rare = match command.read() {
+        Ok(BatchCommand::Prepare(it)) => return format!("prepare {}", it.attempt),
+        Ok(BatchCommand::Decide(it)) => return format!("decide {}", it.attempt),
+        Ok(BatchCommand::Resolve(it)) => {
+            return format!("{} {}", resolve(&it.decision().unwrap()), it.attempt);
         }
-        RaftGroupCommand::Forget(attempts) => format!("forget {}", list(attempts)),
+        Ok(BatchCommand::Forget(run)) => return format!("forget {}", forgotten(&run)),
+        Err(rare) => rare,
+    };
+    match rare {
+        RaftGroupCommand::Complete { attempt, .. } => format!("complete {attempt}"),
         RaftGroupCommand::Expire | RaftGroupCommand::Sweep => "expire".into(),
         RaftGroupCommand::Drop(_) => "drop".into(),
-        RaftGroupCommand::Retime(_) | RaftGroupCommand::Leap(_) | RaftGroupCommand::Confirm(_) => {
-            "time".into()
-        }
-        RaftGroupCommand::SetReservations(_) => "set reservations".into(),
-        RaftGroupCommand::Cut(_)
-        | RaftGroupCommand::RestorePoint(_)
-        | RaftGroupCommand::Fence(_) => "cut".into(),
-        RaftGroupCommand::Snapshot(_) => "snapshot".into(),
-        RaftGroupCommand::Tier(_) => "tier".into(),
+        other => unreachable!("no story logs {other:?}"),
     }
+}
+
+fn forgotten(&ForgetCommand { first, below }: &ForgetCommand) -> String {
+    list((first.sequence..below).map(|sequence| Attempt { sequence, ..first }))
 }
 
 pub fn response(response: &Response) -> String {
@@ -96,7 +101,8 @@ pub fn stats(cluster: &Cluster) -> String {
     let mut held = Vec::new();
     for group in partitions() {
         let stats = cluster.leader(group).state.stats();
-        let counts = [("intents", stats.intents), ("records", stats.records)];
+        let counts =
+            [("intents", stats.intents), ("records", stats.records), ("torn", stats.torn_batches)];
         let some = counts.into_iter().filter(|(_, count)| *count > 0);
         held.extend(some.map(|(what, count)| format!("p{group} {what}={count}")));
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use kore_commit::BatchPlan;
 use kore_model::{Batch, GeneratedId, RaftGroupId, RequestId};
-use kore_partition::{Collection, RaftGroupCommand};
+use kore_partition::{Collection, RaftGroupCommand, RaftGroupState};
 
 use self::reads::Read;
 use self::step::{LeaderName, Step};
@@ -39,6 +39,7 @@ struct Story {
     /// The name under which each caller's reply is printed.
     callers: Vec<String>,
     reads: Vec<Read>,
+    disks: Option<RaftGroupState>,
     lines: Vec<String>,
 }
 
@@ -63,6 +64,7 @@ impl Story {
             batches: BTreeMap::new(),
             callers: Vec::new(),
             reads: Vec::new(),
+            disks: None,
             lines: Vec::new(),
         }
     }
@@ -120,6 +122,12 @@ impl Story {
                 }
             }
             Step::Elect { leader, keep } => self.cluster.elect(leader.partition(), *keep),
+            Step::CopyDisks(leader) => {
+                self.disks = Some(self.cluster.leader(leader.partition()).state.clone())
+            }
+            Step::RestoreDisks => {
+                self.cluster.open_term(self.disks.take().ok_or("no disks were copied")?)
+            }
             Step::Resign(leader) => self.cluster.resign(leader.partition()),
             Step::Kill(leader) => {
                 drop(self.cluster.leaders.remove(&LeaderId::Deposed(leader.partition())))

@@ -70,6 +70,10 @@ pub enum Step {
         #[arg(key, optional)]
         keep: usize,
     },
+    /// Copies the disks of a Raft group.
+    CopyDisks(LeaderName),
+    /// Restarts it from that copy.
+    RestoreDisks,
     /// Tells a deposed leader of the new term.
     Resign(LeaderName),
     /// Stops a deposed leader without answering its callers.
@@ -83,7 +87,7 @@ pub enum Step {
     Settle,
     /// Lets time pass, and settles as it does.
     Wait(Duration),
-    /// Counts the intents and records.
+    /// Counts the intents, records and torn batches.
     Stats,
 }
 
