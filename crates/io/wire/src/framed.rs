@@ -9,13 +9,13 @@ use std::io;
 use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, BytesMut};
-use kore_model::{Layout, PartitionId, Request};
+use kore_model::{Layout, PartitionId, Request, Response};
 use prost::Message;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{Decoder, Encoder, FramedRead, FramedWrite};
 
-use crate::{Call, CallResponse, Leadership, MESSAGE_BYTES_MAX, emit, pb};
+use crate::{Call, CallResponse, Leadership, MESSAGE_BYTES_MAX, emit, parse, pb};
 
 /// Its first byte distinguishes the connection from HTTP/2 and from another node's.
 pub const MAGIC: [u8; 6] = *b"\0kore1";
@@ -55,6 +55,12 @@ pub fn put_term_request(correlation_id: u64, partition: PartitionId, out: &mut V
 
 pub fn put_response(response: CallResponse, out: &mut Vec<u8>) {
     put(out, |out| emit::response(response, out));
+}
+
+/// Decodes a row or a receipt that comes with nothing but its correlation ID. For any other message
+/// it returns `None`, and the caller decodes a [`pb::CallResponse`].
+pub fn usual_response(message: &[u8]) -> Option<(u64, Response)> {
+    parse::response(message)
 }
 
 pub fn put_leader_updates(leaders: Vec<Leadership>, layout: Layout, out: &mut Vec<u8>) {

@@ -1,6 +1,6 @@
-//! Decodes a call directly into the model, without the generated messages.
+//! Decodes a call or a response directly into the model, without the generated messages.
 //!
-//! This fast path handles only the common form: a valid call with each field once and in order, no
+//! This fast path handles only the common form: a valid message with each field once and in order, no
 //! unknown fields and no offset commits. Anything else is left to the generated code, which decodes
 //! it or reports the error. The result here must equal that code's, and a fuzzer compares the two.
 
@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Add, Append, Batch, Condition, Event, Expect, GeneratedId, Header, Key, Mutation, Name, Offset,
-    PartitionId, Request, RequestId, StreamPartition, Timestamp, Version, Write,
+    Add, Append, Batch, Condition, Event, EventOffset, Expect, GeneratedId, Header, Key, Mutation,
+    Name, Offset, PartitionId, Receipt, Request, RequestId, Response, Row, StreamPartition,
+    Timestamp, Version, Write, WriteResult,
 };
 use prost::encoding::{WireType, decode_varint};
 
@@ -18,13 +19,14 @@ use crate::{Call, pb};
 /// The unread part of one message. A field that is not as expected stays unread, and that makes the
 /// whole message fail.
 struct FieldReader<'a> {
-    whole: &'a Bytes,
+    /// What `rest` is a part of. Without it, values are copied.
+    whole: Option<&'a Bytes>,
     rest: &'a [u8],
 }
 
 /// Returns `None` unless the bytes are a [`pb::Call`] for a leader, in the common form.
 pub fn call(whole: &Bytes) -> Option<Call> {
-    let mut call = FieldReader { whole, rest: whole };
+    let mut call = FieldReader { whole: Some(whole), rest: whole };
     let number = call.number(1);
     let options = call.message(2, |it| {
         let (timeout_ms, direct) = (it.number(1) as u32, it.number(2) != 0);
@@ -38,6 +40,48 @@ pub fn call(whole: &Bytes) -> Option<Call> {
     call.rest.is_empty().then(|| Call { correlation_id: number, options: options.into(), request })
 }
 
+/// Returns `None` unless the bytes are a [`pb::CallResponse`] with only a correlation ID and a row or
+/// a receipt, in the common form.
+pub fn response(bytes: &[u8]) -> Option<(u64, Response)> {
+    let mut fields = FieldReader { whole: None, rest: bytes };
+    let correlation_id = fields.number(1);
+    let response = (fields.message(3, FieldReader::receipt).map(|it| Response::Final(Ok(it))))
+        .or_else(|| fields.message(5, FieldReader::read_result).map(Response::Row))?;
+    fields.rest.is_empty().then_some((correlation_id, response))
+}
+
+/// The messages inside a response.
+impl FieldReader<'_> {
+    fn receipt(&mut self) -> Option<Receipt> {
+        let placed = |it: &mut Self| {
+            Some(EventOffset { partition: it.partition(1), offset: Offset(it.number(2)) })
+        };
+        Some(Receipt {
+            reads: self.list(1, Self::read_result),
+            writes: self.list(2, Self::written),
+            events: self.list(3, placed),
+        })
+    }
+
+    fn read_result(&mut self) -> Option<Option<Row>> {
+        Some(self.message(1, |it| {
+            let (value, version) = (it.bytes(1).unwrap_or_default(), Version(it.number(2)));
+            Some(Row { value, version, expires: it.varint(3).map(Timestamp) })
+        }))
+    }
+
+    fn written(&mut self) -> Option<WriteResult> {
+        let counter = |it: &mut Self| {
+            let version = Version(it.number(1));
+            Some(WriteResult::Counter { version, value: it.signed(2).unwrap_or(0) })
+        };
+        (self.varint(1).map(Version).map(WriteResult::Version))
+            .or_else(|| self.message(2, counter))
+            .or_else(|| self.message(3, |_| Some(WriteResult::Added)))
+    }
+}
+
+/// The messages inside a call.
 impl FieldReader<'_> {
     fn batch(&mut self) -> Option<Batch> {
         let batch = Batch {
@@ -186,7 +230,8 @@ impl<'a> FieldReader<'a> {
     }
 
     fn bytes(&mut self, number: u8) -> Option<Bytes> {
-        self.delimited(number, Some).map(|bytes| self.whole.slice_ref(bytes))
+        let bytes = self.delimited(number, Some)?;
+        Some(self.whole.map_or_else(|| Bytes::copy_from_slice(bytes), |it| it.slice_ref(bytes)))
     }
 
     fn name(&mut self, number: u8) -> Option<Name> {
@@ -212,6 +257,40 @@ mod tests {
 
     use super::*;
     use crate::{CallOptions, DEFAULT_TIMEOUT, emit};
+
+    #[test]
+    fn a_response_is_read_as_the_generated_code_reads_it_whichever_byte_is_changed() {
+        let row = |expires| Some(Row { value: "paid".into(), version: Version(300), expires });
+        let (version, offset) = (Version(1 << 40), Offset(9));
+        let receipt = Receipt {
+            reads: vec![None, row(None)],
+            writes: vec![
+                WriteResult::Version(version),
+                WriteResult::Counter { version, value: -5 },
+                WriteResult::Added,
+            ],
+            events: vec![EventOffset { partition: StreamPartition(200), offset }],
+        };
+        let rows = [None, row(Some(Timestamp(7)))].map(Response::Row);
+        for sent in rows.into_iter().chain([Response::Final(Ok(receipt))]) {
+            let whole = |(correlation_id, response)| crate::CallResponse {
+                correlation_id,
+                generated_id: None,
+                response,
+            };
+            let mut bytes = Vec::new();
+            emit::response(whole((5, sent.clone())), &mut bytes);
+            assert_eq!(response(&bytes), Some((5, sent)));
+            for (at, byte) in (0..bytes.len()).flat_map(|at| (0..=255).map(move |it| (at, it))) {
+                let mut changed = bytes.clone();
+                changed[at] = byte;
+                let Some(ours) = response(&changed) else { continue };
+                let theirs = pb::CallResponse::decode(&changed[..]).unwrap();
+                assert_eq!(theirs.has_spare_capacity, None);
+                assert_eq!(theirs.try_into(), Ok(whole(ours)));
+            }
+        }
+    }
 
     #[test]
     fn both_our_writer_and_the_generated_one_use_the_usual_form() {
