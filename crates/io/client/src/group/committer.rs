@@ -2,10 +2,11 @@
 //!
 //! These commits only ever move an offset forward, so a copy that arrives late does no harm.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashbrown::HashMap;
+use itertools::Itertools;
 use kore_model::{AbortReason, Batch, Name, PartitionCommit, StreamPartition, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -31,7 +32,7 @@ pub struct OffsetCommitter {
 #[derive(Clone, Default)]
 struct PendingCommits {
     member: Name,
-    commits: BTreeMap<StreamPartition, PartitionCommit>,
+    commits: HashMap<StreamPartition, PartitionCommit>,
 }
 
 fn unconditional(commit: PartitionCommit) -> (StreamPartition, PartitionCommit) {
@@ -67,7 +68,7 @@ impl OffsetCommitter {
     pub fn enqueue(&self, member: &Name, commits: Vec<PartitionCommit>) {
         let mut pending = self.pending.lock();
         if pending.member != *member {
-            *pending = PendingCommits { member: member.clone(), commits: BTreeMap::new() };
+            *pending = PendingCommits { member: member.clone(), commits: HashMap::new() };
         }
         pending.commits.extend(commits.into_iter().map(unconditional));
     }
@@ -81,7 +82,8 @@ impl OffsetCommitter {
         let _guard = self.flush_lock.lock().await;
         let PendingCommits { member, mut commits } = self.pending.lock().clone();
         commits.extend(more.into_iter().map(unconditional));
-        for chunk in Vec::from_iter(commits.into_values()).chunks(limits::BATCH_PARTS) {
+        let commits = commits.into_values().sorted_unstable_by_key(|it| it.partition);
+        for chunk in commits.as_slice().chunks(limits::BATCH_PARTS) {
             let outcome =
                 self.config.commit(Batch::new(), &member, chunk).await.map_err(Error::from);
             // Only a member that has been removed is fenced here, and it owns no partitions.

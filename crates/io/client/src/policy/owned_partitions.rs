@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
+use hashbrown::HashMap;
+use itertools::Itertools;
 use kore_model::group::Assignment;
 use kore_model::{Generation, Offset, PartitionCommit, StreamPartition};
 use kore_wire::{ReadPosition, Start};
@@ -17,8 +19,9 @@ const NO_GENERATION: Generation = Generation(0);
 /// One consumer's assigned partitions and uncommitted offsets.
 #[derive(Debug, Default)]
 pub struct OwnedPartitions {
-    partitions: BTreeMap<StreamPartition, OwnedPartition>,
-    uncommitted: BTreeMap<StreamPartition, PartitionCommit>,
+    /// Every page looks these two up several times. What leaves them is sorted by partition.
+    partitions: HashMap<StreamPartition, OwnedPartition>,
+    uncommitted: HashMap<StreamPartition, PartitionCommit>,
     /// A batch was sent with the uncommitted offsets, and is not known to have committed.
     is_commit_pending: bool,
 }
@@ -63,6 +66,7 @@ impl OwnedPartitions {
             .iter()
             .filter(|(_, it)| it.cursor.is_none())
             .map(|(&p, it)| (p, it.generation))
+            .sorted_unstable()
     }
 
     /// Sets a partition's position. `committed` must have been fetched after
@@ -82,7 +86,7 @@ impl OwnedPartitions {
     pub fn lost_in(&self, assignment: &Assignment) -> Vec<StreamPartition> {
         let owned = self.partitions.iter();
         let lost = owned.filter(|(p, it)| assignment.partitions.get(p) != Some(&it.generation));
-        lost.map(|(&partition, _)| partition).collect()
+        lost.map(|(&partition, _)| partition).sorted_unstable().collect()
     }
 
     /// Does nothing if the partition is not owned.
@@ -120,7 +124,11 @@ impl OwnedPartitions {
         let position = |(&partition, owned): (_, &OwnedPartition)| {
             Some(ReadPosition { partition, start: owned.cursor?.next })
         };
-        self.partitions.iter().filter_map(position).collect()
+        self.partitions
+            .iter()
+            .filter_map(position)
+            .sorted_unstable_by_key(|it| it.partition)
+            .collect()
     }
 
     /// Records that the application has been given the partition's events before `offset`.
@@ -141,7 +149,7 @@ impl OwnedPartitions {
     }
 
     pub fn uncommitted(&self) -> impl Iterator<Item = PartitionCommit> {
-        self.uncommitted.values().copied()
+        self.uncommitted.values().copied().sorted_unstable_by_key(|it| it.partition)
     }
 
     /// Returns the uncommitted offsets of only what was delivered since each partition was last assigned.

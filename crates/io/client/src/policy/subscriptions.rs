@@ -10,6 +10,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hashbrown::HashMap;
+use itertools::Itertools;
 use kore_model::{NodeId, StreamPartition};
 use kore_wire::{Page, ReadPosition, Start, TailRole};
 
@@ -33,7 +35,8 @@ pub struct NewSubscription {
 /// The subscriptions and read positions of one tail.
 #[derive(Debug)]
 pub struct TailSubscriptions {
-    cursors: BTreeMap<StreamPartition, Cursor>,
+    /// Every page looks one up. What leaves it is sorted by partition.
+    cursors: HashMap<StreamPartition, Cursor>,
     nodes: BTreeMap<SubscriptionId, (NodeId, TailRole)>,
     silent: BTreeSet<SubscriptionId>,
     last_id: u64,
@@ -183,6 +186,6 @@ impl TailSubscriptions {
 
     fn served_by(&self, server: Option<SubscriptionId>) -> Vec<StreamPartition> {
         let served = self.cursors.iter().filter(|(_, cursor)| cursor.server == server);
-        served.map(|(&partition, _)| partition).collect()
+        served.map(|(&partition, _)| partition).sorted_unstable().collect()
     }
 }
