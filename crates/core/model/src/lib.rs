@@ -66,7 +66,7 @@ pub use outcome::{
     AbortReason, EventOffset, FinalOutcome, FoundState, Invalid, NotAttempted, Outcome, Receipt,
     Resource, Row, UnknownOutcome, WriteResult,
 };
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_shared};
 pub use quota::StreamQuota;
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use recovery::{NO_EPOCH, RecoveryStatus, UnsettledBatch, UnsettledPart, UnsettledState};

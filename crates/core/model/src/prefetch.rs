@@ -13,6 +13,13 @@ pub fn prefetch<T>(items: *const [T]) {
     prefetch_line(start.wrapping_add(last));
 }
 
+/// Like [`prefetch`], for a shared value and the two counts before it.
+#[inline]
+pub fn prefetch_shared<T>(shared: &std::sync::Arc<T>) {
+    let counts = std::sync::Arc::as_ptr(shared).cast::<usize>().wrapping_sub(2);
+    prefetch(std::ptr::slice_from_raw_parts(counts.cast::<([usize; 2], T)>(), 1));
+}
+
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code, reason = "the standard library has no stable safe form of this hint")]
 #[inline]

@@ -5,19 +5,23 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
+use std::future::poll_fn;
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
+use futures::FutureExt;
 use kore_control::ClusterMap;
-use kore_model::{Instant, NodeId, NotAttempted, Response, Timestamp, UnknownOutcome};
+use kore_model::{Instant, NodeId, NotAttempted, Response, Timestamp};
 use kore_wire::{Fetch, Page};
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
 use crate::ClientBuilder;
-use crate::policy::{ClientTask, Dispatcher, Effect, Input};
+use crate::policy::{ClientTask, Dispatcher, Effect, Input, PrefetchDepth};
 use crate::small_map::SmallMap;
 use crate::transport::{ClientCredentials, ConnectTarget, GrpcClient, Link, LinkOwner, LinkReport};
+use crate::waiter::{PendingResponse, Waiter};
 
 /// How often a client refreshes its metadata when nothing is wrong. Without this, a client that was
 /// idle while all the nodes that it knows were replaced could not find the cluster again.
@@ -28,8 +32,6 @@ const FAILURES_BEFORE_REBOOTSTRAP: usize = 5;
 const REBOOTSTRAP_INTERVAL: Duration = Duration::from_secs(1);
 /// In a large cluster, a link is closed when it has not been used for this many of those intervals.
 const IDLE_INTERVALS_MAX: u32 = 10;
-
-type Waiter = oneshot::Sender<Response>;
 
 thread_local! {
     /// It is empty between steps, and is kept only to reuse its allocation.
@@ -85,8 +87,14 @@ impl LinkOwner for LinkHandle {
         }
     }
 
-    fn expect_report(&self) {
-        prefetch(self.driver.as_ptr());
+    fn prefetch(&self, depth: PrefetchDepth) {
+        if depth == PrefetchDepth::Client {
+            prefetch(self.driver.as_ptr());
+        } else if let Some(driver) = self.driver.upgrade()
+            && let Some(state) = driver.state.try_lock()
+        {
+            state.dispatcher.prefetch(self.node, depth, Waiter::prefetch);
+        }
     }
 }
 
@@ -126,15 +134,22 @@ impl Driver {
         ConnectTarget::any(address, self.credentials.clone())
     }
 
-    /// Submits a task to the dispatcher, and waits for its response.
-    pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
+    /// Submits a task to the dispatcher when it is first polled, and waits for its response.
+    pub fn run(&self, task: ClientTask, timeout: Duration) -> impl Future<Output = Response> {
         prefetch(self);
-        let (waiter, response) = oneshot::channel();
-        {
-            let state = &mut *self.state.lock();
-            self.step(state, Input::Submit { waiter, task, timeout, wall_time: wall_time() });
-        }
-        response.await.unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
+        let (mut task, mut pending) = (Some(task), None);
+        poll_fn(move |context| {
+            let Some(task) = task.take() else {
+                return pending
+                    .as_mut()
+                    .map_or(Poll::Pending, |it: &mut PendingResponse| it.poll_unpin(context));
+            };
+            let (waiter, response) = Waiter::new(context.waker());
+            pending = Some(response);
+            let wall_time = if task.lacks_id() { wall_time() } else { Timestamp(0) };
+            self.step(&mut self.state.lock(), Input::Submit { waiter, task, timeout, wall_time });
+            Poll::Pending
+        })
     }
 
     pub fn expire(&self, groups: Arc<BTreeSet<kore_control::GroupId>>) {
@@ -209,8 +224,8 @@ impl Driver {
                 }
                 return None;
             }
-            Effect::Finish { waiter, response } => {
-                let _caller_may_have_left = waiter.send(response);
+            Effect::Finish { mut waiter, response } => {
+                waiter.answer(response);
                 return None;
             }
         };
@@ -344,6 +359,8 @@ impl State {
 
 /// A process with many clients finds each one cold, and a step reads most of its state.
 fn prefetch(driver: *const Driver) {
+    // The counts of its `Arc` come first.
+    kore_model::prefetch(std::ptr::slice_from_raw_parts(driver.cast::<usize>().wrapping_sub(2), 1));
     kore_model::prefetch(std::ptr::slice_from_raw_parts(driver, 1));
 }
 

@@ -41,6 +41,7 @@ mod tail;
 mod transport;
 mod update;
 mod users;
+mod waiter;
 
 pub use admin::{ClusterStatus, MemberStatus};
 pub use backup::BackupConnection;

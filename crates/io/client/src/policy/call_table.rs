@@ -63,6 +63,11 @@ impl<T> CallTable<T> {
         self.iter().map(|(_, it)| it.review_at).min()
     }
 
+    /// The calls that can be found with no further miss of the cache.
+    pub fn inline_values(&self) -> impl Iterator<Item = &T> {
+        self.inline.iter().flatten().map(|(_, it)| &it.call)
+    }
+
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
         let inline = self.inline.iter_mut().flatten().map(|(_, it)| it);
         inline.chain(self.others.values_mut()).map(|it| &mut it.call)

@@ -27,7 +27,7 @@ use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
 use super::repeats::{PROBE_GAP, RepeatPacer, RequestDigest};
 use super::router::Router;
 use super::shedding::LoadShedder;
-use super::{ClientStats, ClientTask, Effect, Input};
+use super::{ClientStats, ClientTask, Effect, Input, PrefetchDepth};
 
 /// A node is suspected if a response is due and it sends nothing at all for this long. Its peers
 /// take about as long to elect a new leader, so looking for one sooner would find nothing.
@@ -158,6 +158,25 @@ impl<W> Dispatcher<W> {
         timers.into_iter().flatten().min()
     }
 
+    /// Begins to load one part of what a response from the node will read or free. The calls have
+    /// left the cache since they were sent.
+    pub fn prefetch(&self, node: NodeId, depth: PrefetchDepth, prefetch_waiter: impl Fn(&W)) {
+        for call in self.calls.inline_values() {
+            let WaitingCall { waiter, pending } = &**call;
+            let is_awaited =
+                || matches!(pending.stage, CallStage::Sent { node: to, .. } if to == node);
+            match depth {
+                PrefetchDepth::Calls => kore_model::prefetch(std::slice::from_ref(&**call)),
+                PrefetchDepth::Callers if is_awaited() => {
+                    pending.prefetch_request();
+                    prefetch_waiter(waiter);
+                }
+                PrefetchDepth::BatchParts if is_awaited() => pending.prefetch_batch_parts(),
+                _ => {}
+            }
+        }
+    }
+
     pub fn map(&self) -> &Arc<ClusterMap> {
         self.router.map()
     }
@@ -264,12 +283,11 @@ impl<W> Dispatcher<W> {
         if self.calls.len() + self.repeats.waiting() >= CALLS_MAX {
             return Err(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT });
         }
+        let lacks_id = task.lacks_id();
         if let ClientTask::Request(request) = task {
             check(request)?;
             // A caller that shares the request has given it an ID, so nothing is copied here.
-            if matches!(&**request, Request::Batch(it) if it.id.is_none() && !it.is_read_only())
-                && let Request::Batch(batch) = Arc::make_mut(request)
-            {
+            if lacks_id && let Request::Batch(batch) = Arc::make_mut(request) {
                 batch.id = Some(self.generate_id(now, batch, wall_time));
             }
         }
@@ -307,7 +325,6 @@ impl<W> Dispatcher<W> {
             }
         }
         let mut call = self.calls.remove(correlation_id);
-        call.iter().for_each(|it| it.pending.prefetch());
         let confirmation = call.as_mut().and_then(|it| it.pending.confirmation.as_mut());
         let response = match confirmation {
             Some(confirmation) => confirmation.on_response(now, node, response),

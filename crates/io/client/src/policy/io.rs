@@ -21,6 +21,14 @@ pub enum ClientTask {
     Refresh,
 }
 
+impl ClientTask {
+    /// Whether it is a batch for which the dispatcher will generate a request ID.
+    pub fn lacks_id(&self) -> bool {
+        matches!(self, Self::Request(request)
+            if matches!(&**request, Request::Batch(it) if it.id.is_none() && !it.is_read_only()))
+    }
+}
+
 impl From<Request> for ClientTask {
     fn from(request: Request) -> Self {
         Self::Request(Arc::new(request))
@@ -30,8 +38,8 @@ impl From<Request> for ClientTask {
 /// An event for the dispatcher. `W` is the driver's handle for a waiting caller.
 #[derive(Debug)]
 pub enum Input<W> {
-    /// A new call, which gets exactly one [`Effect::Finish`]. `wall_time` is for generating a
-    /// request ID.
+    /// A new call, which gets exactly one [`Effect::Finish`]. `wall_time` is read only if the task
+    /// [lacks an ID](ClientTask::lacks_id).
     Submit { waiter: W, task: ClientTask, timeout: Duration, wall_time: Timestamp },
     /// The response to an [`Effect::Call`], an [`Effect::AskTerm`] or an [`Effect::AlterCluster`].
     Responded { node: NodeId, correlation_id: u64, response: Response },
@@ -85,6 +93,16 @@ pub enum Effect<W> {
         waiter: W,
         response: Response,
     },
+}
+
+/// What a response will need, in the order in which each part holds the addresses of the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrefetchDepth {
+    Client,
+    Calls,
+    /// Each call's request and waiter.
+    Callers,
+    BatchParts,
 }
 
 /// Counts of what a client has done since it was created.

@@ -35,6 +35,6 @@ mod tests;
 pub(crate) use backoff::backoff;
 pub use dispatcher::Dispatcher;
 pub use follower_choice::FollowerChoice;
-pub use io::{ClientStats, ClientTask, Effect, Input};
+pub use io::{ClientStats, ClientTask, Effect, Input, PrefetchDepth};
 pub use owned_partitions::OwnedPartitions;
 pub use subscriptions::{NewSubscription, SubscriptionId, TailSubscriptions};

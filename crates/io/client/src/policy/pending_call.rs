@@ -3,13 +3,12 @@
 //! Once any copy may have been run, only a final outcome can resolve the call. If a later copy is
 //! not attempted, the caller is still told that the outcome is unknown.
 
-use std::slice::from_ref;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_model::{
     Batch, Catalog, Instant, Invalid, Layout, NodeId, NotAttempted, PartitionId, Request, Response,
-    UnknownOutcome, limits, prefetch,
+    UnknownOutcome, limits, prefetch, prefetch_shared,
 };
 use kore_wire::CallOptions;
 use rand::Rng;
@@ -168,10 +167,13 @@ impl PendingCall {
         if let ClientTask::Request(request) = &self.task { Some(request) } else { None }
     }
 
-    /// Begins to load what finishing the call will read or free. It has left the cache since it was sent.
-    pub fn prefetch(&self) {
-        prefetch(from_ref(self));
-        self.request().into_iter().for_each(|request| prefetch(from_ref(request)));
+    pub fn prefetch_request(&self) {
+        if let ClientTask::Request(request) = &self.task {
+            prefetch_shared(request);
+        }
+    }
+
+    pub fn prefetch_batch_parts(&self) {
         if let Some(Batch { conditions, writes, events, .. }) = self.batch() {
             prefetch(&conditions[..conditions.len().min(PREFETCHED_PARTS)]);
             prefetch(&writes[..writes.len().min(PREFETCHED_PARTS)]);

@@ -17,8 +17,10 @@ use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use super::readers::Reading;
 use super::send_queue::{CallSender, QueuedMessage};
-use super::{AbortOnDrop, ConnectTarget, GrpcClient, log_in, responses};
+use super::{AbortOnDrop, ConnectTarget, GrpcClient, log_in};
+use crate::policy::PrefetchDepth;
 
 const QUEUED_CHANGES_MAX: usize = 1 << 10;
 
@@ -44,15 +46,15 @@ pub enum LinkReport {
 }
 
 /// Takes a link's reports.
-pub trait LinkOwner {
+pub trait LinkOwner: Send + Sync + 'static {
     fn report(&self, report: LinkReport);
 
-    /// The link is about to read its socket, which gives time to load what a report will need.
-    fn expect_report(&self) {}
+    /// Begins to load what a report will need. It never waits.
+    fn prefetch(&self, _: PrefetchDepth) {}
 }
 
 #[cfg(test)]
-impl<F: Fn(LinkReport)> LinkOwner for F {
+impl<F: Fn(LinkReport) + Send + Sync + 'static> LinkOwner for F {
     fn report(&self, report: LinkReport) {
         self(report);
     }
@@ -92,10 +94,7 @@ impl LazyGrpc {
 }
 
 impl Link {
-    pub fn open(
-        target: ConnectTarget,
-        owner: impl LinkOwner + Clone + Send + Sync + 'static,
-    ) -> Self {
+    pub fn open(target: ConnectTarget, owner: impl LinkOwner + Clone) -> Self {
         let (changes, queued_changes) = mpsc::channel(QUEUED_CHANGES_MAX);
         let (pipeline, is_tls) = (target.clone(), target.credentials.connector.is_tls());
         let grpc = Arc::new(LazyGrpc { target, attempt: Mutex::default() });
@@ -108,8 +107,7 @@ impl Link {
                 Err(_) => return owner.report(LinkReport::Unreachable),
             };
             let (reader, writer) = socket.into_split();
-            // Reading has its own task, so that a response wakes nothing else.
-            let _reading = AbortOnDrop::spawn(responses::read(reader, owner.clone()));
+            let _reading = Reading::start(reader, owner.clone());
             tokio::select! {
                 biased;
                 _ = queue_to_drain.drain(writer) => {}

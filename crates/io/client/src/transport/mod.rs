@@ -4,6 +4,7 @@ mod connection;
 mod link;
 mod maps;
 mod pushes;
+mod readers;
 mod responses;
 mod send_queue;
 

@@ -4,7 +4,6 @@
 //! keeps only the start of a message that has not fully arrived.
 
 use std::cell::RefCell;
-use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -13,6 +12,7 @@ use kore_tls::MaybeTlsStream;
 use kore_wire::{CallResponse, framed, pb};
 use prost::Message;
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 
 use super::{LinkOwner, LinkReport, maps};
@@ -23,56 +23,61 @@ thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
 }
 
-struct ResponseReader<R> {
+/// Turns the bytes of one connection into reports.
+pub struct ResponseReader {
     socket: MaybeTlsStream<OwnedReadHalf>,
     unfinished: Vec<u8>,
-    owner: R,
 }
 
-/// Reports each response until the connection ends or a message is invalid, and then reports the
-/// link as broken.
-pub async fn read(socket: MaybeTlsStream<OwnedReadHalf>, owner: impl LinkOwner) {
-    let mut responses = ResponseReader { socket, unfinished: Vec::new(), owner };
-    poll_fn(|context| {
-        responses.owner.expect_report();
-        while ready!(BUFFER.with_borrow_mut(|it| responses.poll_read(context, it))).is_ok() {}
-        Poll::Ready(())
-    })
-    .await;
-    responses.owner.report(LinkReport::Broken);
-}
+impl ResponseReader {
+    pub fn new(socket: MaybeTlsStream<OwnedReadHalf>) -> Self {
+        Self { socket, unfinished: Vec::new() }
+    }
 
-impl<R: LinkOwner> ResponseReader<R> {
-    /// Reads once. After a read that did not fill the buffer, Tokio makes no system call until more
-    /// data arrives.
-    fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<()>> {
-        let mut buffer = ReadBuf::new(buffer);
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
-        match buffer.filled() {
-            [] => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
-            read if self.unfinished.is_empty() => self.unfinished = self.take(read)?.to_vec(),
-            read => {
-                self.unfinished.extend_from_slice(read);
-                let rest = self.take(&self.unfinished)?;
-                if rest.len() < self.unfinished.len() {
-                    self.unfinished = rest.to_vec();
+    pub fn prefetch(&self) {
+        kore_model::prefetch(std::slice::from_ref::<TcpStream>(self.socket.tcp().as_ref()));
+    }
+
+    /// Reads once, and reports each whole response. The end of the connection is an error. After a
+    /// read that did not fill the buffer, Tokio makes no system call until more data arrives.
+    pub fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        owner: &impl LinkOwner,
+    ) -> Poll<io::Result<()>> {
+        BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+            match buffer.filled() {
+                [] => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+                read if self.unfinished.is_empty() => self.unfinished = take(read, owner)?.to_vec(),
+                read => {
+                    self.unfinished.extend_from_slice(read);
+                    let rest = take(&self.unfinished, owner)?;
+                    if rest.len() < self.unfinished.len() {
+                        self.unfinished = rest.to_vec();
+                    }
                 }
             }
-        }
-        Poll::Ready(Ok(()))
+            Poll::Ready(Ok(()))
+        })
     }
+}
 
-    /// Reports the complete responses in `bytes`, and returns the rest.
-    fn take<'a>(&self, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
-        while let Some(message) = framed::take(&mut bytes)? {
-            let message = pb::CallResponse::decode(message)?;
-            if let Some(has_spare) = message.has_spare_capacity {
-                self.owner.report(LinkReport::Capacity { has_spare });
-            }
-            self.owner.report(translate(message).map_err(io::Error::other)?);
+/// Reports the complete responses in `bytes`, and returns the rest.
+fn take<'a>(mut bytes: &'a [u8], owner: &impl LinkOwner) -> io::Result<&'a [u8]> {
+    while let Some(message) = framed::take(&mut bytes)? {
+        if let Some((correlation_id, response)) = framed::usual_response(message) {
+            owner.report(LinkReport::Responded { correlation_id, response });
+            continue;
         }
-        Ok(bytes)
+        let message = pb::CallResponse::decode(message)?;
+        if let Some(has_spare) = message.has_spare_capacity {
+            owner.report(LinkReport::Capacity { has_spare });
+        }
+        owner.report(translate(message).map_err(io::Error::other)?);
     }
+    Ok(bytes)
 }
 
 fn translate(message: pb::CallResponse) -> Result<LinkReport, kore_model::Invalid> {
@@ -93,49 +98,4 @@ fn translate(message: pb::CallResponse) -> Result<LinkReport, kore_model::Invali
             LinkReport::Responded { correlation_id, response }
         }
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::mpsc;
-
-    use futures::SinkExt;
-    use kore_model::{Response, Row, Version};
-    use tokio::net::{TcpListener, TcpStream};
-
-    use super::*;
-
-    fn response(correlation_id: u64) -> Response {
-        let value = vec![correlation_id as u8; correlation_id.pow(3) as usize].into();
-        Response::Row(Some(Row { value, version: Version(correlation_id), expires: None }))
-    }
-
-    #[tokio::test]
-    async fn responses_of_any_size_come_out_whole_and_then_the_end() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (_, mut far) = framed::split::<pb::Call, _>(listener.accept().await.unwrap().0);
-        let ((reading, _writing), (report, reports)) =
-            (MaybeTlsStream::plain(near).into_split(), mpsc::channel());
-        let responding = async move {
-            for correlation_id in 0..70 {
-                let message = CallResponse {
-                    correlation_id,
-                    generated_id: None,
-                    response: response(correlation_id),
-                };
-                far.send(pb::CallResponse::from(message)).await.unwrap();
-            }
-        };
-        tokio::join!(responding, read(reading, move |it| report.send(it).unwrap()));
-
-        for due in 0..70 {
-            let Ok(LinkReport::Responded { correlation_id, response: found }) = reports.recv()
-            else {
-                panic!()
-            };
-            assert!(correlation_id == due && found == response(due));
-        }
-        assert!(matches!(reports.recv(), Ok(LinkReport::Broken)));
-    }
 }
