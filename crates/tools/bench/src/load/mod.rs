@@ -54,7 +54,7 @@ use crate::team::Team;
 const GATEWAYS: ExecutorPool =
     ExecutorPool { name: "gateway", per_executor: 12_000, period: Duration::from_micros(450) };
 const CONSUMERS: ExecutorPool =
-    ExecutorPool { name: "consumer", per_executor: 250_000, period: Duration::from_millis(1) };
+    ExecutorPool { name: "consumer", per_executor: 250_000, period: Duration::from_millis(2) };
 /// For each executor. More at once could overflow a node's queue of new connections.
 const CONNECTING_AT_ONCE: usize = 8;
 /// Files that are not a client's connections.
