@@ -92,12 +92,12 @@ pub struct Payloads {
     pub with_balance: bool,
 }
 
-/// One try at moving an order on, complete but for the version that its read will find.
+/// One try at moving an order on, complete but for the version that it expects.
 #[derive(Clone, Debug)]
 pub struct Update {
     pub label: Label,
     pub status_ttl: Option<Duration>,
-    pub payment: Option<(Key, i64)>,
+    pub payment: Option<Box<(Key, i64)>>,
     pub fingerprints: Fingerprints,
     /// All its keys and values, end to end.
     bytes: Bytes,
@@ -114,10 +114,17 @@ pub struct Fingerprints {
 }
 
 impl Payloads {
-    pub fn update(&self, order: &Order, intended: Instant, rng: &mut impl Rng) -> Update {
+    /// `claim` is the number in its claim's key, which must be new.
+    pub fn update(
+        &self,
+        order: &Order,
+        claim: u64,
+        intended: Instant,
+        rng: &mut impl Rng,
+    ) -> Update {
         let merchant_at = EVENT_AT + self.event_bytes;
         let mut bytes = Vec::with_capacity(merchant_at + KEY_BYTES);
-        bytes.extend(key(CLAIMS, self.run, rng.random()));
+        bytes.extend(key(CLAIMS, self.run, claim));
         bytes.extend(key(ORDERS, self.run, order.number));
         bytes.resize(merchant_at, 0);
         rng.fill_bytes(&mut bytes[CLAIM.start..]);
@@ -132,7 +139,7 @@ impl Payloads {
             status: fingerprint(None, Some(&bytes[STATUS])),
             event: fingerprint(Some(&bytes[merchant_at..]), Some(&bytes[EVENT_AT..merchant_at])),
         };
-        let payment = || (self.balance_key(order.merchant), rng.random_range(1..=10_000));
+        let payment = || Box::new((self.balance_key(order.merchant), rng.random_range(1..=10_000)));
         Update {
             label,
             status_ttl: (order.state + 1 == STATES).then_some(TTL),
@@ -143,8 +150,19 @@ impl Payloads {
         }
     }
 
+    /// Those that [`Self::update`] will put in its label.
+    pub fn partitions(&self, order: &Order, claim: u64) -> [PartitionId; 3] {
+        let merchant = order.merchant.to_string();
+        [&key(CLAIMS, self.run, claim), &self.status_key_bytes(order), merchant.as_bytes()]
+            .map(|key| self.catalog.partition_of_key(key))
+    }
+
     pub fn status_key(&self, order: &Order) -> Key {
-        in_table(key(ORDERS, self.run, order.number).to_vec())
+        in_table(self.status_key_bytes(order).to_vec())
+    }
+
+    pub fn status_key_bytes(&self, order: &Order) -> [u8; KEY_BYTES] {
+        key(ORDERS, self.run, order.number)
     }
 
     pub fn hot_partition(&self) -> PartitionId {
@@ -180,7 +198,7 @@ impl Update {
             events: vec![event],
             ..Batch::new()
         };
-        match &self.payment {
+        match self.payment.as_deref() {
             Some((balance, amount)) => batch.add(balance.clone(), Add::unbounded(*amount)),
             None => batch,
         }
@@ -192,10 +210,6 @@ impl Update {
 
     pub fn status_key(&self) -> Key {
         in_table(self.bytes.slice(STATUS_KEY))
-    }
-
-    pub fn status_key_bytes(&self) -> &[u8] {
-        &self.bytes[STATUS_KEY]
     }
 
     pub fn status(&self) -> Bytes {
@@ -212,7 +226,8 @@ impl Update {
 
 /// Stands for an event's key and value, or for a row's value.
 pub fn fingerprint(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
-    xxh3_64_with_seed(value.unwrap_or_default(), xxh3_64(key.unwrap_or_default()))
+    // The value goes first, because a seed slows the hash of more than 240 bytes.
+    xxh3_64_with_seed(key.unwrap_or_default(), xxh3_64(value.unwrap_or_default()))
 }
 
 /// The same in every run, so that preloading a cluster twice does not double its table.
@@ -264,7 +279,9 @@ mod tests {
             status: None,
             offset: None,
         };
-        payloads.update(&order, Instant(5), &mut rand::rng())
+        let update = payloads.update(&order, 3, Instant(5), &mut rand::rng());
+        assert_eq!(update.label.partitions, payloads.partitions(&order, 3));
+        update
     }
 
     #[test]
@@ -298,7 +315,7 @@ mod tests {
         let update = update(0);
         let (event, Update { label, payment, .. }) = (update.event(), update);
         assert_eq!(Label::read(&event.value.unwrap()), Some(label));
-        let (balance, _) = payment.unwrap();
+        let (balance, _) = *payment.unwrap();
         assert_eq!(Catalog::new(512).partition_of_row(&balance), label.partitions[2]);
     }
 }

@@ -74,7 +74,7 @@ where
             Err(Error::NotAttempted(refusal)) if !refusal.is_retryable() => {
                 return Err(refusal.into());
             }
-            Err(_) if Instant::now() < deadline => result = retry(&call).await,
+            Err(_) if Instant::now() < deadline => result = Box::pin(retry(&call)).await,
             result => return result,
         }
     }

@@ -11,6 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kore_client::Client;
 use kore_model::Instant;
 use parking_lot::Mutex;
@@ -20,7 +22,7 @@ use tokio::sync::oneshot;
 
 use super::clock::Pacer;
 use super::update_task::UpdateTask;
-use super::{POLL, Shared};
+use super::{POLL, Shared, audit};
 use crate::job::{Arrivals, Order};
 use crate::measure::Tally;
 
@@ -145,10 +147,16 @@ impl Gateway {
 
     fn read_back(self: &Arc<Self>, finished: &mut Vec<Order>, rng: &mut SmallRng) {
         let client = rng.random_range(0..self.clients.len());
-        for order in finished.drain(..) {
-            self.in_flight.fetch_add(1, Ordering::Relaxed);
-            tokio::spawn(self.update_task(rng).read_back(client, order));
-        }
+        let (gateway, orders) = (self.clone(), std::mem::take(finished));
+        self.in_flight.fetch_add(orders.len() as u64, Ordering::Relaxed);
+        tokio::spawn(async move {
+            let Self { shared, clients, .. } = &*gateway;
+            let check = |order| audit::status(shared, &clients[client], order);
+            let mut checks: FuturesUnordered<_> = orders.into_iter().map(check).collect();
+            while checks.next().await.is_some() {
+                gateway.note_end();
+            }
+        });
     }
 
     fn update_task(self: &Arc<Self>, rng: &mut SmallRng) -> UpdateTask {

@@ -3,17 +3,15 @@
 //! The clock stops at the client library's answer. Whatever follows is verification, and extra
 //! load on the cluster.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kore_client::Client;
+use kore_client::{Client, Error};
 use kore_model::{
-    AbortReason, Batch, Expect, FinalOutcome, Instant, NotAttempted, Outcome, RequestId,
-    UnknownOutcome,
+    AbortReason, Batch, Expect, FinalOutcome, Instant, NotAttempted, Outcome, RequestId, Row,
+    UnknownOutcome, Version,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -40,16 +38,17 @@ pub struct UpdateTask {
 }
 
 /// A batch that was sent, in a form from which it can be made again.
-struct Sent<'a> {
-    update: &'a Update,
-    expect: Expect,
+struct Sent {
+    update: Update,
+    /// Of the status that was read.
+    version: Option<Version>,
     id: RequestId,
     at: Instant,
 }
 
-impl Sent<'_> {
+impl Sent {
     fn batch(&self) -> Batch {
-        self.update.batch(self.expect.clone()).with_id(self.id.clone())
+        self.update.batch(expect(self.version)).with_id(self.id.clone())
     }
 }
 
@@ -58,66 +57,72 @@ impl UpdateTask {
         Self { gateway, rng: SmallRng::seed_from_u64(seed) }
     }
 
-    pub async fn read_back(self, client: usize, order: Order) {
-        audit::status(&self.gateway.shared, &self.gateway.clients[client], order).await;
-        self.gateway.note_end();
-    }
-
     /// Runs this update, and then each one that its gateway hands it.
-    pub async fn run(mut self, order: Order, intended: Instant) {
-        // An update's state has left the cache by the time that its answer comes.
-        let mut updates = pin!(self.run_each(order, intended));
-        poll_fn(|context| {
-            kore_model::prefetch(std::slice::from_ref(&*updates));
-            updates.as_mut().poll(context)
-        })
-        .await;
-    }
-
-    async fn run_each(&mut self, order: Order, intended: Instant) {
-        let mut next = Ok((order, intended));
-        while let Ok((order, intended)) = next {
-            self.update(order, intended).await;
+    pub async fn run(mut self, mut order: Order, mut intended: Instant) {
+        loop {
+            self.update(&order, intended).await;
             self.gateway.note_end();
             let (idle, handed) = oneshot::channel();
             self.gateway.idle_tasks.lock().push(idle);
-            next = handed.await;
+            let Ok(next) = handed.await else { return };
+            (order, intended) = next;
         }
     }
 
-    async fn update(&mut self, order: Order, intended: Instant) {
-        let client = self.any_client();
+    /// Its blocks end what they hold, which would otherwise stay in the future.
+    async fn update(&mut self, order: &Order, intended: Instant) {
+        let (client, claim) = (self.any_client(), self.rng.random());
         let Gateway { shared, timed_clients, tally, .. } = &*self.gateway;
+        let client = &timed_clients[client];
+        let get = client.get(shared.payloads.status_key(order));
         tally.lock().started(intended, shared.clock.now());
-        let update = shared.payloads.update(&order, intended, &mut self.rng);
-        let partitions = update.label.partitions;
-        shared.pauses.iter().for_each(|pauses| pauses.began(partitions, intended));
+        let partitions = || shared.payloads.partitions(order, claim);
+        shared.pauses.iter().for_each(|pauses| pauses.began(partitions(), intended));
+        let end = |committed| {
+            let now = shared.clock.now();
+            tally.lock().ended(intended, order.heat, committed, now);
+            shared.pauses.iter().for_each(|pauses| pauses.ended(partitions(), committed, now));
+            now
+        };
+        let repeats = || shared.caller.repeats(intended, shared.clock.now());
 
-        let answer = read_and_commit(shared, &timed_clients[client], &order, &update).await;
-
-        let (committed, now) =
-            (matches!(answer, Ok((_, Outcome::Committed(_)))), shared.clock.now());
-        tally.lock().ended(intended, order.heat, committed, now);
-        shared.pauses.iter().for_each(|pauses| pauses.ended(partitions, committed, now));
-        match answer {
-            Ok((sent, outcome)) => self.follow_up(order, &sent, outcome, now).await,
-            Err(Unread::NoAnswer) => self.pass_on(order, now),
-            Err(Unread::WrongAnswer) => {}
+        let (sent, committing) = {
+            let found = match get.await {
+                Err(error) if error.is_retryable() && repeats() => {
+                    Box::pin(repeat_get(shared, client, order, repeats)).await
+                }
+                found => found,
+            };
+            let Ok(found) = found else { return self.pass_on(*order, end(false)) };
+            let (key, at) = (shared.payloads.status_key_bytes(order), shared.clock.now());
+            if !shared.verifier.read(&key, order.status, found.as_ref(), at) {
+                // The order is given up, so that one fault is reported once.
+                end(false);
+                return;
+            }
+            let version = found.map(|row| row.version);
+            // Made only now, its bytes are in the cache when they are sent.
+            let update = shared.payloads.update(order, claim, intended, &mut self.rng);
+            let mut batch = update.batch(expect(version));
+            shared.saboteur.spoil(&mut batch, at);
+            let id = client.generate_id(&batch);
+            let committing = commit(shared, client, batch.with_id(id.clone()));
+            (Sent { update, version, id, at }, committing)
+        };
+        let mut outcome = committing.await;
+        if is_open(&outcome) {
+            outcome = Box::pin(repeat_commit(shared, client, &sent, outcome, repeats)).await;
         }
+        let now = end(matches!(outcome, Outcome::Committed(_)));
+        self.follow_up(order, &sent, outcome, now).await;
     }
 
     /// The rarer steps are boxed, to keep every update's future small.
-    async fn follow_up(
-        &mut self,
-        order: Order,
-        sent: &Sent<'_>,
-        outcome: Outcome,
-        mut now: Instant,
-    ) {
+    async fn follow_up(&mut self, order: &Order, sent: &Sent, outcome: Outcome, mut now: Instant) {
         let receipt = match outcome {
             Outcome::Committed(receipt) => receipt,
             Outcome::NotAttempted(refusal) if refusal.is_retryable() => {
-                self.pass_on(order, now);
+                self.pass_on(*order, now);
                 return self.check_claim_sometimes(sent, None).await;
             }
             other => match Box::pin(self.settle(sent, other)).await {
@@ -129,11 +134,11 @@ impl UpdateTask {
                 Some(Err(abort_reason)) => {
                     return self.wrong("committed", Outcome::Aborted(abort_reason));
                 }
-                None => return self.shared().verifier.unsettled(sent.update),
+                None => return self.shared().verifier.unsettled(&sent.update),
             },
         };
-        let (verifier, mut moved) = (&self.shared().verifier, order);
-        let claim = verifier.committed(&mut moved, sent.update, &receipt, sent.at, now);
+        let (verifier, mut moved) = (&self.shared().verifier, *order);
+        let claim = verifier.committed(&mut moved, &sent.update, &receipt, sent.at, now);
         if claim.is_none() {
             return;
         }
@@ -148,7 +153,7 @@ impl UpdateTask {
     }
 
     /// Sends the same batch from any client, until its outcome is final.
-    async fn settle(&mut self, sent: &Sent<'_>, mut outcome: Outcome) -> Option<FinalOutcome> {
+    async fn settle(&mut self, sent: &Sent, mut outcome: Outcome) -> Option<FinalOutcome> {
         loop {
             match outcome {
                 Outcome::Committed(receipt) => return Some(Ok(receipt)),
@@ -165,7 +170,7 @@ impl UpdateTask {
         }
     }
 
-    async fn resend(&mut self, sent: &Sent<'_>, first: FinalOutcome) {
+    async fn resend(&mut self, sent: &Sent, first: FinalOutcome) {
         let outcome = self.send(sent).await;
         match self.settle(sent, outcome).await {
             Some(second) if second == first => {}
@@ -176,13 +181,12 @@ impl UpdateTask {
 
     /// The order's next read shows that the loser set no status, and the matcher that it published
     /// no event.
-    async fn lose_race(&mut self, order: Order, winner: &Sent<'_>) {
+    async fn lose_race(&mut self, order: &Order, winner: &Sent) {
         let Gateway { shared, clients, .. } = &*self.gateway;
         let at = shared.clock.now();
-        let update = &shared.payloads.update(&order, at, &mut self.rng);
-        let expect = winner.expect.clone();
-        let id = clients[0].generate_id(&update.batch(expect.clone()));
-        let loser = Sent { update, expect, id, at };
+        let update = shared.payloads.update(order, self.rng.random(), at, &mut self.rng);
+        let id = clients[0].generate_id(&update.batch(expect(winner.version)));
+        let loser = Sent { update, version: winner.version, id, at };
         let outcome = self.send(&loser).await;
         match self.settle(&loser, outcome).await {
             Some(Err(AbortReason::ConditionFailed { condition, .. }))
@@ -193,19 +197,19 @@ impl UpdateTask {
         self.check_claim(&loser, None).await;
     }
 
-    async fn check_claim_sometimes(&mut self, sent: &Sent<'_>, claim: Option<Stored>) {
+    async fn check_claim_sometimes(&mut self, sent: &Sent, claim: Option<Stored>) {
         if self.rng.random_bool(CLAIMS_CHECKED) {
             Box::pin(self.check_claim(sent, claim)).await;
         }
     }
 
-    async fn check_claim(&mut self, sent: &Sent<'_>, claim: Option<Stored>) {
+    async fn check_claim(&mut self, sent: &Sent, claim: Option<Stored>) {
         let client = self.any_client();
         let Gateway { shared, clients, .. } = &*self.gateway;
         audit::key(shared, &clients[client], &sent.update.claim_key(), claim).await;
     }
 
-    async fn send(&mut self, sent: &Sent<'_>) -> Outcome {
+    async fn send(&mut self, sent: &Sent) -> Outcome {
         let client = self.any_client();
         commit(self.shared(), &self.gateway.clients[client], sent.batch()).await
     }
@@ -228,43 +232,31 @@ impl UpdateTask {
     }
 }
 
-/// Why an update got no further than its read.
-enum Unread {
-    NoAnswer,
-    /// The order is then given up, so that one fault is reported once.
-    WrongAnswer,
+fn expect(status: Option<Version>) -> Expect {
+    status.map_or(Expect::Absent, Expect::Version)
 }
 
-/// The part that is timed. Its blocks end what they hold, which would otherwise stay in the future.
-async fn read_and_commit<'a>(
+async fn repeat_get(
     shared: &Shared,
     client: &Client,
     order: &Order,
-    update: &'a Update,
-) -> Result<(Sent<'a>, Outcome), Unread> {
-    let repeats = || shared.caller.repeats(update.label.intended, shared.clock.now());
-    let (expect, at) = {
-        let found = loop {
-            match client.get(update.status_key()).await {
-                Ok(found) => break found,
-                Err(error) if error.is_retryable() && repeats() => {}
-                Err(_) => return Err(Unread::NoAnswer),
-            }
-        };
-        let at = shared.clock.now();
-        if !shared.verifier.read(update.status_key_bytes(), order.status, found.as_ref(), at) {
-            return Err(Unread::WrongAnswer);
+    repeats: impl Fn() -> bool,
+) -> Result<Option<Row>, Error> {
+    loop {
+        match client.get(shared.payloads.status_key(order)).await {
+            Err(error) if error.is_retryable() && repeats() => {}
+            found => return found,
         }
-        (found.map_or(Expect::Absent, |row| Expect::Version(row.version)), at)
-    };
-    let id;
-    let outcome = {
-        let mut batch = update.batch(expect.clone());
-        shared.saboteur.spoil(&mut batch, at);
-        id = client.generate_id(&batch);
-        commit(shared, client, batch.with_id(id.clone()))
-    };
-    let (mut outcome, sent) = (outcome.await, Sent { update, expect, id, at });
+    }
+}
+
+async fn repeat_commit(
+    shared: &Shared,
+    client: &Client,
+    sent: &Sent,
+    mut outcome: Outcome,
+    repeats: impl Fn() -> bool,
+) -> Outcome {
     while is_open(&outcome) && repeats() {
         match commit(shared, client, sent.batch()).await {
             // A refusal of this call says nothing of an earlier one.
@@ -272,7 +264,7 @@ async fn read_and_commit<'a>(
             later => outcome = later,
         }
     }
-    Ok((sent, outcome))
+    outcome
 }
 
 fn commit(shared: &Shared, client: &Client, batch: Batch) -> impl Future<Output = Outcome> {

@@ -4,6 +4,7 @@
 //!   or several generators.
 //! - What it cannot judge is counted as unchecked, never passed: such a run is not verified.
 
+mod backlog;
 mod digests;
 mod matcher;
 mod offset_history;
@@ -21,9 +22,10 @@ use std::time::Duration;
 use kore_model::{
     EventOffset, Instant, Key, Offset, Receipt, Row, StreamPartition, Version, WriteResult,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
+use self::backlog::{Backlog, Sighting, SightingKind};
 use self::digests::Digests;
 use self::matcher::Matcher;
 use self::offset_history::OffsetHistory;
@@ -34,16 +36,15 @@ use crate::job::{GroupLayout, MERCHANTS, Merchant, Order, TTL, Update, is_lastin
 /// An event and its acknowledgement must meet within this long. It is longer than anyone tries
 /// to settle an unknown outcome.
 const MATCH_TIMEOUT: Duration = Duration::from_secs(90);
-/// Of a page, under one hold of a lock for which a gateway may be waiting.
-const DELIVERIES_AT_ONCE: usize = 32;
 const EXAMPLES_KEPT: usize = 10;
 
-/// Checks each answer and each delivery as it is reported.
+/// Checks each answer as it is reported, and matches events with acknowledgements a moment later.
 #[derive(Debug)]
 pub struct Verifier {
     group_layout: GroupLayout,
-    /// By stream partition.
-    matchers: Vec<Mutex<Matcher>>,
+    backlog: Backlog,
+    /// By stream partition. Take them through [`Self::matchers`].
+    matchers: Mutex<Vec<Matcher>>,
     /// Likewise, if there are to be replays.
     offset_histories: Vec<Mutex<OffsetHistory>>,
     /// Likewise, if there are other generators. The matchers then check only the order of offsets.
@@ -134,12 +135,12 @@ impl Verifier {
     /// `starts` has, for each stream partition, the offset from which all groups read.
     pub fn new(starts: &[Offset], group_layout: GroupLayout, has_replays: bool) -> Self {
         let starts = || (0..).map(StreamPartition).zip(starts);
-        let matcher =
-            |(partition, &start)| Matcher::new(partition, start, group_layout.reads).into();
+        let matcher = |(partition, &start)| Matcher::new(partition, start, group_layout.reads);
         let offset_history = |(partition, &start)| OffsetHistory::new(partition, start).into();
         Self {
             group_layout,
-            matchers: starts().map(matcher).collect(),
+            backlog: Backlog::default(),
+            matchers: Mutex::new(starts().map(matcher).collect()),
             offset_histories: starts().filter(|_| has_replays).map(offset_history).collect(),
             digests: Vec::new(),
             balances: (0..MERCHANTS).map(|_| AtomicI64::new(0)).collect(),
@@ -190,14 +191,9 @@ impl Verifier {
         if let Some(earlier) = order.status.map(|put| put.version).filter(|&was| was >= status) {
             self.flag(Violation::VersionFell { order: order.number, earlier, later: status });
         }
-        let event = update.fingerprints.event;
-        if let Some(digests) = self.digests(partition) {
-            digests.lock().acknowledged(offset, event);
-        } else {
-            let noted = self.matcher(partition).lock().acknowledged(offset, event, now);
-            noted.unwrap_or_else(|violation| self.flag(violation));
-        }
-        if let Some((_, amount)) = update.payment {
+        let kind = SightingKind::Acknowledged { offset, fingerprint: update.fingerprints.event };
+        self.backlog.add_acknowledgement(Sighting { partition, at: now, kind });
+        if let Some(&(_, amount)) = update.payment.as_deref() {
             self.balances[order.merchant.0 as usize].fetch_add(amount, Ordering::Relaxed);
         }
         order.state += 1;
@@ -212,7 +208,7 @@ impl Verifier {
         let partition = partition_of(update);
         match self.digests(partition) {
             Some(digests) => digests.lock().excuse(),
-            None => self.matcher(partition).lock().excuse(update.fingerprints.event),
+            None => self.matchers.lock()[partition.0 as usize].excuse(update.fingerprints.event),
         }
         self.unchecked();
     }
@@ -227,18 +223,13 @@ impl Verifier {
         let Some(reader_index) = self.group_layout.reader_index(group, partition) else {
             return self.flag(Violation::WrongPartition { group, partition });
         };
-        let digests = self.digests(partition);
-        let for_matcher = |&delivery: &Delivery| Delivery {
-            fingerprint: delivery.fingerprint.filter(|_| digests.is_none()),
-            ..delivery
+        let sighting = |&delivery| {
+            let (group, reader_index) = (group as u32, reader_index as u32);
+            let kind = SightingKind::Delivered { group, reader_index, delivery };
+            Sighting { partition, at: now, kind }
         };
-        for deliveries in deliveries.chunks(DELIVERIES_AT_ONCE) {
-            digests.iter().for_each(|digests| digests.lock().delivered(group, deliveries));
-            let mut matcher = self.matcher(partition).lock();
-            let noted = deliveries
-                .iter()
-                .map(|it| matcher.delivered(group, reader_index, for_matcher(it), now));
-            noted.filter_map(Result::err).for_each(|violation| self.flag(violation));
+        if self.backlog.add_deliveries(group, deliveries.iter().map(sighting)) {
+            self.match_backlog();
         }
         if reader_index == 0 {
             self.offset_history(partition, deliveries);
@@ -247,11 +238,10 @@ impl Verifier {
 
     /// A group that has stopped must have saved just the positions that it came to.
     pub fn saved(&self, group: usize, positions: &BTreeMap<StreamPartition, Offset>) {
-        for partition in (0..self.matchers.len() as u32).map(StreamPartition) {
+        for (partition, matcher) in (0..).map(StreamPartition).zip(&*self.matchers()) {
             let found = positions.get(&partition).map(|position| position.0);
             let reader_index = self.group_layout.reader_index(group, partition);
-            match reader_index.map(|reader_index| self.matcher(partition).lock().next(reader_index))
-            {
+            match reader_index.map(|reader_index| matcher.next(reader_index)) {
                 Some(expected) if found != Some(expected.0) => {
                     self.flag(Violation::WrongPosition { group, partition, expected, found });
                 }
@@ -282,8 +272,8 @@ impl Verifier {
 
     /// Call it once every update is settled. An event past the end is lost, whoever straggles.
     pub fn ends_at(&self, ends: &[Offset]) {
-        for (matcher, &end) in self.matchers.iter().zip(ends) {
-            matcher.lock().judge(|offset, _| offset >= end).for_each(|it| self.flag(it));
+        for (matcher, &end) in self.matchers().iter_mut().zip(ends) {
+            matcher.judge(|offset, _| offset >= end).for_each(|it| self.flag(it));
         }
         for ((partition, digests), &end) in (0..).map(StreamPartition).zip(&self.digests).zip(ends)
         {
@@ -299,7 +289,7 @@ impl Verifier {
 
     /// Whether every group has been given every event below these offsets.
     pub fn has_read_to(&self, ends: &[Offset]) -> bool {
-        self.matchers.iter().zip(ends).all(|(matcher, &end)| matcher.lock().read_to() >= end)
+        self.matchers().iter().zip(ends).all(|(matcher, &end)| matcher.read_to() >= end)
     }
 
     /// A consumer has fallen too far behind to finish. The run is not verified, but an event that
@@ -347,12 +337,13 @@ impl Verifier {
     }
 
     pub fn findings(&self) -> Findings {
+        self.match_backlog();
         self.findings.lock().clone()
     }
 
     fn judge(&self, is_due: impl Fn(Instant) -> bool) {
-        for matcher in &self.matchers {
-            matcher.lock().judge(|_, since| is_due(since)).for_each(|violation| match violation {
+        for matcher in &mut *self.matchers() {
+            matcher.judge(|_, since| is_due(since)).for_each(|violation| match violation {
                 Violation::LostEvent { .. } if self.has_straggler() => self.unchecked(),
                 violation => self.flag(violation),
             });
@@ -371,8 +362,40 @@ impl Verifier {
         }
     }
 
-    fn matcher(&self, partition: StreamPartition) -> &Mutex<Matcher> {
-        &self.matchers[partition.0 as usize]
+    /// Returns the matchers, which have by then heard all that was reported.
+    fn matchers(&self) -> MutexGuard<'_, Vec<Matcher>> {
+        self.match_backlog();
+        self.matchers.lock()
+    }
+
+    fn match_backlog(&self) {
+        self.backlog.drain(|sightings| {
+            let mut matchers = self.matchers.lock();
+            for &sighting in sightings {
+                let matched = self.enter(&mut matchers[sighting.partition.0 as usize], sighting);
+                matched.unwrap_or_else(|violation| self.flag(violation));
+            }
+        });
+    }
+
+    fn enter(&self, matcher: &mut Matcher, sighting: Sighting) -> Result<(), Violation> {
+        let Sighting { partition, at, kind } = sighting;
+        match (kind, self.digests(partition)) {
+            (SightingKind::Acknowledged { offset, fingerprint }, None) => {
+                matcher.acknowledged(offset, fingerprint, at)
+            }
+            (SightingKind::Acknowledged { offset, fingerprint }, Some(digests)) => {
+                digests.lock().acknowledged(offset, fingerprint);
+                Ok(())
+            }
+            (SightingKind::Delivered { group, reader_index, mut delivery }, digests) => {
+                if let Some(digests) = digests {
+                    digests.lock().delivered(group as usize, &[delivery]);
+                    delivery.fingerprint = None;
+                }
+                matcher.delivered(group as usize, reader_index as usize, delivery, at)
+            }
+        }
     }
 
     fn digests(&self, partition: StreamPartition) -> Option<&Mutex<Digests>> {

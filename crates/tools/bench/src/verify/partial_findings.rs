@@ -27,19 +27,21 @@ impl Verifier {
         if share.is_whole() {
             return self;
         }
-        for (partition, matcher) in (0..).map(StreamPartition).zip(&mut self.matchers) {
+        for (partition, matcher) in (0..).map(StreamPartition).zip(self.matchers.get_mut()) {
             let elsewhere = (0..self.group_layout.groups).filter(|&group| !share.holds(group));
             let reader_indexes =
                 elsewhere.filter_map(|group| self.group_layout.reader_index(group, partition));
-            reader_indexes.for_each(|reader_index| matcher.get_mut().vacate(reader_index));
+            reader_indexes.for_each(|reader_index| matcher.vacate(reader_index));
             self.digests.push(Mutex::default());
         }
         self
     }
 
     pub fn partial_findings(&self) -> PartialFindings {
+        // This comes first, because it also brings the digests up to date.
+        let findings = self.findings();
         PartialFindings {
-            findings: self.findings(),
+            findings,
             has_straggler: self.has_straggler(),
             digests: self.digests.iter().map(|digests| digests.lock().clone()).collect(),
             paid: self.paid().map(|merchant| (merchant.0, self.sum(merchant))).collect(),
@@ -48,6 +50,7 @@ impl Verifier {
 
     /// Takes in what all the others saw, and matches the acknowledgements with the events.
     pub fn merge_findings(&self, others: Vec<PartialFindings>) {
+        self.match_backlog();
         for PartialFindings { findings, has_straggler, digests, paid } in others {
             self.findings.lock().absorb(findings);
             self.has_straggler.fetch_or(has_straggler, Relaxed);

@@ -33,7 +33,7 @@ impl Story {
     fn update(&self) -> Update {
         let catalog = Catalog::new(1);
         let payloads = Payloads { run: RunId(1), catalog, event_bytes: 300, with_balance: true };
-        payloads.update(&self.order, NOW, &mut rand::rng())
+        payloads.update(&self.order, rand::random(), NOW, &mut rand::rng())
     }
 
     /// The status's version is the order's new state.
@@ -93,7 +93,7 @@ fn a_sound_history_passes_whichever_side_comes_first_and_is_forgotten() {
     let second = story.update();
     story.deliver(&second, 1);
     story.acknowledge(&second, 1);
-    assert_eq!(story.verifier.matcher(ONLY).lock().open_lines(), 0);
+    assert_eq!(story.verifier.matchers()[0].open_lines(), 0);
     assert!(story.verifier.has_read_to(&[Offset(2)]));
     assert_eq!(story.violations(), []);
     assert!(story.verifier.findings().is_verified());
@@ -265,5 +265,5 @@ fn what_waits_too_long_is_judged_while_the_run_goes_on() {
     assert_eq!(story.verifier.findings().violations, 0);
     story.verifier.sweep(NOW + MATCH_TIMEOUT);
     assert_eq!(story.verifier.findings().violations, 1);
-    assert_eq!(story.verifier.matcher(ONLY).lock().open_lines(), 0);
+    assert_eq!(story.verifier.matchers()[0].open_lines(), 0);
 }
