@@ -168,6 +168,7 @@ Read these five first:
 | [retry-storm](retry-storm.md) | What stops callers who retry at once from keeping a cluster overloaded? | A client knows a repeated call by its keys, and sends repeats only as fast as they are served. | Stands. |
 | [lean-client](lean-client.md) | Why does the generator cost more than the prototype's? | Cold memory in its own code. At equal load, the kernel's part is the same. | Stands. |
 | [lean-edges](lean-edges.md) | What can be saved in the clients, their sockets and the codec? | Little in the kernel: io_uring gained nothing. The direct codec still pays. | Stands. |
+| [responses-together](responses-together.md) | What is left to save in the client and the generator? | Waits for memory, which overlap when the ready links are read together. The kernel's part is the prototype's. | Stands. |
 
 ## Security and monitoring
 
