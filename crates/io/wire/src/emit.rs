@@ -9,7 +9,7 @@ use kore_model::{
     RequestId, Response, Row, Write, WriteResult,
 };
 use prost::Message;
-use prost::encoding::{WireType, encode_varint, encoded_len_varint};
+use prost::encoding::{WireType, encoded_len_varint};
 
 use crate::field::millis;
 use crate::{CallOptions, CallResponse, Page, pb};
@@ -27,7 +27,11 @@ pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<
             .varint(4, options.unconfirmed)
     });
     match request {
-        Request::Batch(batch) => call.message(3, |it| it.batch(batch)),
+        Request::Batch(batch) => {
+            let events = batch.events.iter().map(|it| value_bytes(&it.event));
+            let least = events.chain(batch.writes.iter().map(put_bytes)).sum();
+            call.long_message(3, least, |it| it.batch(batch))
+        }
         Request::Get(key) => call.key(4, key),
         Request::EndOffset { stream, partition } => {
             call.message(5, |it| it.bytes(1, stream.as_bytes()).varint(2, partition.0))
@@ -61,11 +65,17 @@ pub fn page_head(page: &Page, out: &mut Vec<u8>) {
     let field_bytes = |&value: &u64| 1 + encoded_len_varint(value) as u64;
     let head_bytes: u64 = numbers.iter().chain([&batch_bytes]).map(field_bytes).sum();
     FieldWriter(out)
-        .tag(1, WireType::LengthDelimited)
-        .raw_varint(head_bytes + batch_bytes)
+        .head(1, WireType::LengthDelimited, head_bytes + batch_bytes)
         .each((1..).zip(numbers), |it, (field, value)| it.varint(field, value))
-        .tag(5, WireType::LengthDelimited)
-        .raw_varint(batch_bytes);
+        .head(5, WireType::LengthDelimited, batch_bytes);
+}
+
+fn value_bytes(event: &Event) -> usize {
+    event.value.as_ref().map_or(0, |value| value.len())
+}
+
+fn put_bytes(write: &Write) -> usize {
+    if let Mutation::Put { value, .. } = &write.mutation { value.len() } else { 0 }
 }
 
 /// The messages inside a response.
@@ -79,7 +89,10 @@ impl FieldWriter<'_> {
     }
 
     fn read_result(&mut self, number: u32, row: &Option<Row>) -> &mut Self {
-        self.message(number, |it| it.each(row, |it, row| it.message(1, |it| it.row(row))))
+        let least = row.as_ref().map_or(0, |row| row.value.len());
+        self.long_message(number, least, |it| {
+            it.each(row, |it, row| it.long_message(1, least, |it| it.row(row)))
+        })
     }
 
     fn row(&mut self, Row { value, version, expires }: &Row) -> &mut Self {
@@ -118,8 +131,10 @@ impl FieldWriter<'_> {
             .each(home, |it, home| it.varint(2, home.0))
             .each(conditions, |it, condition| it.message(3, |it| it.condition(condition)))
             .each(reads, |it, key| it.key(4, key))
-            .each(writes, |it, write| it.message(5, |it| it.write(write)))
-            .each(events, |it, append| it.message(6, |it| it.append(append)))
+            .each(writes, |it, write| it.long_message(5, put_bytes(write), |it| it.write(write)))
+            .each(events, |it, append| {
+                it.long_message(6, value_bytes(&append.event), |it| it.append(append))
+            })
             .each(offset_commits, |it, commit| {
                 it.bytes(7, &pb::OffsetCommit::from(commit.clone()).encode_to_vec())
             })
@@ -167,7 +182,7 @@ impl FieldWriter<'_> {
     fn write(&mut self, Write { key, mutation: change }: &Write) -> &mut Self {
         self.key(1, key);
         match change {
-            Mutation::Put { value, ttl } => self.message(2, |it| {
+            Mutation::Put { value, ttl } => self.long_message(2, value.len(), |it| {
                 it.bytes(1, value).each(*ttl, |it, ttl| it.varint(2, millis(ttl)))
             }),
             Mutation::Delete => self.unit(3),
@@ -185,7 +200,7 @@ impl FieldWriter<'_> {
     fn append(&mut self, Append { stream, partition, event }: &Append) -> &mut Self {
         self.bytes(1, stream.as_bytes())
             .each(partition, |it, partition| it.varint(2, partition.0))
-            .message(3, |it| it.event(event))
+            .long_message(3, value_bytes(event), |it| it.event(event))
     }
 
     fn event(&mut self, Event { key, value, headers, created }: &Event) -> &mut Self {
@@ -202,24 +217,30 @@ impl FieldWriter<'_> {
 
 /// Protobuf's wire types.
 impl FieldWriter<'_> {
-    #[inline]
-    fn raw_varint(&mut self, mut value: u64) -> &mut Self {
-        while value >= 0x80 {
-            self.0.push(value as u8 | 0x80);
-            value >>= 7;
+    /// Appends a field's tag, and the varint that follows it. Most take a byte each.
+    #[inline(always)]
+    fn head(&mut self, number: u32, kind: WireType, value: u64) -> &mut Self {
+        match (u64::from(number) << 3 | kind as u64, value) {
+            (tag @ ..0x80, ..0x80) => self.0.extend_from_slice(&[tag as u8, value as u8]),
+            (tag, _) => self.long_head(tag, value),
         }
-        self.0.push(value as u8);
         self
     }
 
-    #[inline]
-    fn tag(&mut self, number: u32, kind: WireType) -> &mut Self {
-        self.raw_varint(u64::from(number) << 3 | kind as u64)
+    #[inline(never)]
+    fn long_head(&mut self, tag: u64, value: u64) {
+        for mut value in [tag, value] {
+            while value >= 0x80 {
+                self.0.push(value as u8 | 0x80);
+                value >>= 7;
+            }
+            self.0.push(value as u8);
+        }
     }
 
     #[inline]
     fn varint(&mut self, number: u32, value: impl Into<u64>) -> &mut Self {
-        self.tag(number, WireType::Varint).raw_varint(value.into())
+        self.head(number, WireType::Varint, value.into())
     }
 
     fn signed(&mut self, number: u32, value: i64) -> &mut Self {
@@ -232,31 +253,53 @@ impl FieldWriter<'_> {
         self
     }
 
+    #[inline(always)]
     fn bytes(&mut self, number: u32, bytes: &[u8]) -> &mut Self {
-        self.tag(number, WireType::LengthDelimited).raw_varint(bytes.len() as u64);
+        self.head(number, WireType::LengthDelimited, bytes.len() as u64);
         self.0.extend_from_slice(bytes);
         self
     }
 
     fn unit(&mut self, number: u32) -> &mut Self {
-        self.tag(number, WireType::LengthDelimited).raw_varint(0)
+        self.head(number, WireType::LengthDelimited, 0)
     }
 
-    /// Appends a nested message. Its length comes first but is known last, so one byte is reserved
-    /// for it. If the length needs more, the message is shifted, while it is still in the cache.
+    #[inline(always)]
     fn message(&mut self, number: u32, fill: impl FnOnce(&mut Self) -> &mut Self) -> &mut Self {
-        let start = self.unit(number).0.len();
-        let end = fill(self).0.len();
-        let length = (end - start) as u64;
-        if length < 0x80 {
-            self.0[start - 1] = length as u8;
-        } else {
-            let shift = encoded_len_varint(length) - 1;
-            self.0.resize(end + shift, 0);
-            self.0.copy_within(start..end, start + shift);
-            encode_varint(length, &mut &mut self.0[start - 1..]);
+        self.long_message(number, 0, fill)
+    }
+
+    /// Appends a nested message that has at least `least` bytes. Its length comes first but is known
+    /// last, so `least` holds its place.
+    #[inline(always)]
+    fn long_message(
+        &mut self,
+        number: u32,
+        least: usize,
+        fill: impl FnOnce(&mut Self) -> &mut Self,
+    ) -> &mut Self {
+        let start = self.head(number, WireType::LengthDelimited, least as u64).0.len();
+        match fill(self).0.len() - start {
+            length @ ..0x80 if least < 0x80 => self.0[start - 1] = length as u8,
+            length => self.set_length(start, least, length),
         }
         self
+    }
+
+    /// Replaces the varint `least` that ends at `start`. If the length needs more bytes, the message is
+    /// shifted, while it is still in the cache.
+    #[inline(never)]
+    fn set_length(&mut self, start: usize, least: usize, mut length: usize) {
+        let [held, needed] = [least, length].map(|it| encoded_len_varint(it as u64));
+        let (first, shift) = (start - held, needed - held);
+        if shift > 0 {
+            self.0.resize(start + length + shift, 0);
+            self.0.copy_within(start..start + length, start + shift);
+        }
+        for byte in &mut self.0[first..first + needed] {
+            *byte = length as u8 | if length < 0x80 { 0 } else { 0x80 };
+            length >>= 7;
+        }
     }
 
     /// Appends a repeated or optional field.
@@ -266,5 +309,25 @@ impl FieldWriter<'_> {
         put: impl FnMut(&mut Self, T) -> &mut Self,
     ) -> &mut Self {
         items.into_iter().fold(self, put)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Call, DEFAULT_TIMEOUT};
+
+    #[test]
+    fn values_around_each_size_that_lengthens_a_varint_are_written_whole() {
+        for size in (0..200).chain(16_300..16_400) {
+            let (value, options) = (vec![7; size], CallOptions::new(DEFAULT_TIMEOUT));
+            let batch = Batch::new()
+                .put(Key::new("orders", "7"), value.clone())
+                .append("payments", Event::new("merchant", value));
+            let sent = Call { correlation_id: 1, options, request: Request::Batch(batch) };
+            let mut bytes = Vec::new();
+            call(1, options, &sent.request, &mut bytes);
+            assert_eq!(pb::Call::decode(&bytes[..]).unwrap().try_into(), Ok(sent));
+        }
     }
 }
