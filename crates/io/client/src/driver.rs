@@ -4,7 +4,7 @@
 //! performs its effects, none of which blocks. See `journal/client-cost.md`.
 
 use std::cell::Cell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::task::Poll;
@@ -181,21 +181,21 @@ impl Driver {
     }
 
     fn step(&self, state: &mut State, input: Input<Waiter>) {
-        let now = self.now();
-        let mut effects = EFFECTS.take();
-        let mut immediate_reports = VecDeque::new();
+        let (now, mut effects) = (self.now(), EFFECTS.take());
         state.dispatcher.step(now, input, &mut effects);
-        loop {
+        while !effects.is_empty() {
+            let mut immediate_reports = Vec::new();
             for effect in effects.drain(..) {
                 if let Some(report) = self.perform(state, now, effect) {
-                    immediate_reports.push_back(report);
+                    immediate_reports.push(report);
                 }
             }
-            let Some((node, report)) = immediate_reports.pop_front() else { break };
-            let input = state.input(node, report);
-            state.dispatcher.step(now, input, &mut effects);
+            for (node, report) in immediate_reports {
+                let input = state.input(node, report);
+                state.dispatcher.step(now, input, &mut effects);
+            }
         }
-        EFFECTS.set(effects);
+        EFFECTS.with(|it| it.set(effects));
         state.set_timer();
     }
 

@@ -28,10 +28,7 @@ impl<K: Copy + Ord, V> SmallMap<K, V> {
     }
 
     pub fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
-        let at = self.position(&key).unwrap_or_else(|at| {
-            self.0.insert(at, (key, new()));
-            at
-        });
+        let at = self.position(&key).unwrap_or_else(|at| self.insert(at, key, new));
         &mut self.0[at].1
     }
 
@@ -54,7 +51,19 @@ impl<K: Copy + Ord, V> SmallMap<K, V> {
         self.0.iter().map(|(key, value)| (key, value))
     }
 
+    #[cold]
+    fn insert(&mut self, at: usize, key: K, new: impl FnOnce() -> V) -> usize {
+        self.0.insert(at, (key, new()));
+        at
+    }
+
+    #[inline]
     fn position(&self, key: &K) -> Result<usize, usize> {
+        if !self.0.spilled()
+            && let Some(at) = self.0.iter().position(|(other, _)| other == key)
+        {
+            return Ok(at);
+        }
         self.0.binary_search_by_key(key, |&(key, _)| key)
     }
 }

@@ -33,7 +33,9 @@ impl<T> CallTable<T> {
     }
 
     pub fn insert(&mut self, id: u64, review_at: Instant, call: T) {
-        assert!(self.remove(id).is_none(), "two pending calls have correlation ID {id}");
+        let is_taken = self.inline.iter().flatten().any(|it| it.0 == id)
+            || !self.others.is_empty() && self.others.contains_key(&id);
+        assert!(!is_taken, "two pending calls have correlation ID {id}");
         let scheduled = Scheduled { review_at, call };
         match self.inline.iter_mut().find(|slot| slot.is_none()) {
             Some(slot) => *slot = Some((id, scheduled)),
