@@ -62,8 +62,8 @@ pub(crate) struct InflightBatch<C> {
     /// The check of our time that began with this attempt, and for which its Decide waits.
     check: TimeCheck,
     /// This attempt's votes, in the order of `plan.away`.
-    ballots: SmallVec<[Ballot; 2]>,
-    /// What those votes have said beyond their ballots.
+    answers: SmallVec<[Answer; 2]>,
+    /// What those votes have said beyond their answers.
     tally: Option<Box<Tally>>,
     /// An earlier attempt may have committed, so the caller must not be told "not attempted".
     pub is_in_doubt: bool,
@@ -84,7 +84,7 @@ pub(crate) struct InflightBatch<C> {
 
 /// What one participant has answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Ballot {
+enum Answer {
     Awaited,
     /// It had no room for its reads.
     NoRoom,
@@ -143,7 +143,7 @@ impl<C> InflightBatch<C> {
             priority,
             stage: Stage::Backoff { until: Instant::default() },
             check: TimeCheck::default(),
-            ballots: SmallVec::new(),
+            answers: SmallVec::new(),
             tally: None,
             is_in_doubt: false,
             is_in_window: priority.first.is_remote(),
@@ -225,8 +225,8 @@ impl<C> InflightBatch<C> {
             self.check = cx.host.check_time();
         }
         self.tally = None;
-        self.ballots.clear();
-        self.plan.away.iter().for_each(|_| self.ballots.push(Ballot::Awaited));
+        self.answers.clear();
+        self.plan.away.iter().for_each(|_| self.answers.push(Answer::Awaited));
         self.stage = Stage::Voting { resend_timer: ResendTimer::new(cx.now), since: cx.now };
         self.send_prepares(false, cx);
     }
@@ -242,9 +242,9 @@ impl<C> InflightBatch<C> {
         cx: &mut TxnContext<C>,
     ) -> NextStep {
         let Some(index) = self.awaited_vote(from) else { return NextStep::Continue };
-        self.ballots[index] = match vote {
+        self.answers[index] = match vote {
             Vote::Yes { position, results } => match results.as_plain(position) {
-                Some(writes) => Ballot::Yes(position, writes),
+                Some(writes) => Answer::Yes(position, writes),
                 None if self.read_bytes + results.read_bytes() > self.plan.read_bytes_max => {
                     let position = self.plan.away[index].has_id.then_some(position);
                     self.count_against(index, position, AbortReason::ReadsTooLarge)
@@ -256,7 +256,7 @@ impl<C> InflightBatch<C> {
                 None => {
                     self.read_bytes += results.read_bytes();
                     self.tally.get_or_insert_default().results.merge(&results);
-                    Ballot::Yes(position, PlainWrites::default())
+                    Answer::Yes(position, PlainWrites::default())
                 }
             },
             Vote::No { position, reason } => self.count_against(index, position, reason),
@@ -278,28 +278,28 @@ impl<C> InflightBatch<C> {
         index: usize,
         position: Option<ApplyPosition>,
         reason: AbortReason,
-    ) -> Ballot {
+    ) -> Answer {
         let against = &mut self.tally.get_or_insert_default().against;
         if against.as_ref().is_none_or(|&(first, _)| index < first) {
             *against = Some((index, reason));
         }
-        Ballot::No(position)
+        Answer::No(position)
     }
 
     /// Handles a participant that had no room for what it would read. That ends the attempt only
     /// once the others have voted, since one of them may abort the batch.
     pub fn on_no_room(&mut self, from: RaftGroupId, cx: &mut TxnContext<C>) -> NextStep {
         let Some(index) = self.awaited_vote(from) else { return NextStep::Continue };
-        self.ballots[index] = Ballot::NoRoom;
+        self.answers[index] = Answer::NoRoom;
         self.count_votes(cx)
     }
 
-    /// The participant's place in `ballots`, if its vote is still wanted.
+    /// The participant's place in `answers`, if its vote is still wanted.
     #[inline]
     fn awaited_vote(&self, from: RaftGroupId) -> Option<usize> {
         let Stage::Voting { .. } = self.stage else { return None };
         let index = self.plan.away.binary_search_by_key(&from, |away| away.group);
-        index.ok().filter(|&at| matches!(self.ballots[at], Ballot::Awaited))
+        index.ok().filter(|&at| matches!(self.answers[at], Answer::Awaited))
     }
 
     fn abort_reason(&self) -> Option<&AbortReason> {
@@ -311,21 +311,21 @@ impl<C> InflightBatch<C> {
     #[cold]
     fn settle_missing_reads(&mut self) -> bool {
         let aborts = self.abort_reason().is_some();
-        for (away, ballot) in self.plan.away.iter().zip(&mut self.ballots) {
-            if aborts && *ballot == Ballot::NoRoom {
+        for (away, answer) in self.plan.away.iter().zip(&mut self.answers) {
+            if aborts && *answer == Answer::NoRoom {
                 // Rules 4 and 5: the Raft group of the request ID must still vote. It is asked
                 // again, for the ID alone.
-                *ballot = if away.has_id { Ballot::Awaited } else { Ballot::No(None) };
+                *answer = if away.has_id { Answer::Awaited } else { Answer::No(None) };
             }
         }
         aborts
     }
 
     fn count_votes(&mut self, cx: &mut TxnContext<C>) -> NextStep {
-        let is_awaited = |it: &Ballot| matches!(it, Ballot::Awaited);
+        let is_awaited = |it: &Answer| matches!(it, Answer::Awaited);
         // Rule 4: even after a No, wait for the other votes. The Raft group of the request ID may
         // yet report a duplicate, which takes precedence.
-        if self.ballots.iter().any(is_awaited) {
+        if self.answers.iter().any(is_awaited) {
             if self.suspect.take().is_some() {
                 if let Stage::Voting { since, .. } = &mut self.stage {
                     *since = cx.now;
@@ -335,11 +335,11 @@ impl<C> InflightBatch<C> {
             return NextStep::Continue;
         }
         self.suspect = None;
-        if self.ballots.iter().any(|it| matches!(it, Ballot::NoRoom)) {
+        if self.answers.iter().any(|it| matches!(it, Answer::NoRoom)) {
             if !self.settle_missing_reads() {
                 return self.on_conflict(cx);
             }
-            if self.ballots.iter().any(is_awaited) {
+            if self.answers.iter().any(is_awaited) {
                 self.send_prepares(false, cx);
                 return NextStep::Continue;
             }
@@ -484,9 +484,9 @@ impl<C> InflightBatch<C> {
         cx: &mut TxnContext<C>,
     ) {
         let (attempt, priority) = (self.attempt, self.priority);
-        for (away, ballot) in self.plan.away.iter().zip(&self.ballots) {
+        for (away, answer) in self.plan.away.iter().zip(&self.answers) {
             let is_asked = self.suspect.is_none_or(|suspect| suspect == away.group);
-            if !(matches!(ballot, Ballot::Awaited) && is_asked && is_selected(away.group)) {
+            if !(matches!(answer, Answer::Awaited) && is_asked && is_selected(away.group)) {
                 continue;
             }
             if let Some(id) = self.plan.refusal.as_ref().and(self.plan.id) {
@@ -548,13 +548,13 @@ impl<C> InflightBatch<C> {
 
     #[inline(always)]
     fn for_each_voter(&self, mut visit: impl FnMut(Participant, PlainWrites)) {
-        for (away, &ballot) in self.plan.away.iter().zip(&self.ballots) {
+        for (away, &answer) in self.plan.away.iter().zip(&self.answers) {
             let &SubBatchMeta { group, has_id, has_events, .. } = away;
-            let (position, writes) = match ballot {
-                Ballot::Yes(position, writes) => (position, writes),
-                Ballot::No(Some(position)) => (position, PlainWrites::default()),
-                Ballot::No(None) => continue,
-                Ballot::Awaited | Ballot::NoRoom => unreachable!("the voting has ended"),
+            let (position, writes) = match answer {
+                Answer::Yes(position, writes) => (position, writes),
+                Answer::No(Some(position)) => (position, PlainWrites::default()),
+                Answer::No(None) => continue,
+                Answer::Awaited | Answer::NoRoom => unreachable!("the voting has ended"),
             };
             visit(Participant { group, position, has_id, has_events }, writes);
         }
@@ -635,7 +635,7 @@ impl<C> InflightBatch<C> {
     fn missing_vote(&self) -> Option<RaftGroupId> {
         let Stage::Voting { .. } = self.stage else { return None };
         let missing =
-            self.plan.away.iter().zip(&self.ballots).find(|(_, it)| **it == Ballot::Awaited);
+            self.plan.away.iter().zip(&self.answers).find(|(_, it)| **it == Answer::Awaited);
         self.suspect.or(missing.map(|(away, _)| away.group))
     }
 

@@ -47,7 +47,7 @@ pub(crate) struct PlainVote {
     attempt: PackedAttempt,
     position: U64,
     writes: PlainWrites,
-    tenure: U64,
+    leader_id: U64,
     lowest_open: U64,
 }
 
@@ -116,9 +116,10 @@ impl PlainVote {
     #[inline(always)]
     pub fn get(&self) -> (Attempt, Vote, Watermark) {
         let position = ApplyPosition(self.position.get());
-        let (tenure, lowest_open) = (self.tenure.get(), ApplyPosition(self.lowest_open.get()));
+        let (leader_id, lowest_open) =
+            (self.leader_id.get(), ApplyPosition(self.lowest_open.get()));
         let vote = Vote::Yes { position, results: self.writes.results(position) };
-        (self.attempt.get(), vote, Watermark { tenure, lowest_open })
+        (self.attempt.get(), vote, Watermark { leader_id, lowest_open })
     }
 }
 
@@ -132,9 +133,10 @@ impl Message {
             Self::Vote { attempt, vote: Vote::Yes { position, ref results }, watermark } => {
                 let Some(writes) = results.as_plain(position) else { return self.write_other(out) };
                 let (attempt, position) = (PackedAttempt::new(attempt), position.0.into());
-                let (tenure, lowest_open) =
-                    (watermark.tenure.into(), watermark.lowest_open.0.into());
-                let vote = PlainVote { kind: VOTE, attempt, position, writes, tenure, lowest_open };
+                let (leader_id, lowest_open) =
+                    (watermark.leader_id.into(), watermark.lowest_open.0.into());
+                let vote =
+                    PlainVote { kind: VOTE, attempt, position, writes, leader_id, lowest_open };
                 out.extend_from_slice(vote.as_bytes());
             }
             Self::Resolve { attempt, position, ref decision, committed, wants_ack } => {

@@ -42,8 +42,8 @@ const SEARCHED_INTENTS_FEW: usize = 64;
 /// The participant's role in two-phase commit.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct ParticipantRole {
-    /// See [`Watermark::tenure`].
-    tenure: u64,
+    /// See [`Watermark::leader_id`].
+    leader_id: u64,
     /// The attempts whose Prepare is proposed and not yet applied, each with its check. A duplicate is
     /// dropped, so as not to add to a slow log.
     preparing: Unordered<HashMap<Attempt, TimeCheck>>,
@@ -79,7 +79,7 @@ struct ExpectedReads {
 impl ParticipantRole {
     pub fn new<C>(term: Term, cx: &TxnContext<C>) -> Self {
         Self {
-            tenure: term.0.reverse_bits() ^ cx.now.0,
+            leader_id: term.0.reverse_bits() ^ cx.now.0,
             applied_check: TimeCheck::default(),
             preparing: Unordered::default(),
             resolving: Unordered::default(),
@@ -159,7 +159,7 @@ impl ParticipantRole {
     }
 
     fn watermark(&self, state: &RaftGroupState) -> Watermark {
-        Watermark { tenure: self.tenure, lowest_open: state.lowest_open_position() }
+        Watermark { leader_id: self.leader_id, lowest_open: state.lowest_open_position() }
     }
 
     pub fn held_reads(&self, state: &RaftGroupState) -> HeldReads {

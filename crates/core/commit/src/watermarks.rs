@@ -21,7 +21,7 @@ const TIMELY_WITHIN: Duration = Duration::from_millis(125);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Watermark {
     /// Identifies the leader. A term alone does not, because a log that has gone back may repeat it.
-    pub(crate) tenure: u64,
+    pub(crate) leader_id: u64,
     /// No intent has a lower position.
     pub(crate) lowest_open: ApplyPosition,
 }
@@ -57,7 +57,7 @@ impl Watermarks {
             self.0.resize(at + 1, None);
         }
         match &mut self.0[at] {
-            Some(known) if known.watermark.tenure == watermark.tenure => {
+            Some(known) if known.watermark.leader_id == watermark.leader_id => {
                 known.watermark.lowest_open =
                     watermark.lowest_open.max(known.watermark.lowest_open);
                 if known.timed.0 < watermark.lowest_open {
