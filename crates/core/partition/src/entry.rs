@@ -8,8 +8,9 @@ use kore_model::{Term, Timestamp};
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    ApplyOutput, BatchCommand, Decide, DecideCommand, PrepareCommand, RaftGroupCommand,
-    RaftGroupState, ResolveCommand, TimeBounds, epoch,
+    ApplyOutput, BatchCommand, Decide, DecideCommand, DecideResult, Decision, ForgetCommand,
+    PartResults, PrepareCommand, RaftGroupCommand, RaftGroupState, ResolveCommand, TimeBounds,
+    epoch, flat,
 };
 
 /// The time bounds have a fixed size, so that they can be filled in last.
@@ -99,6 +100,8 @@ struct Observer<'a> {
     observe: &'a mut dyn FnMut(ApplyOutput, &RaftGroupState),
     /// Those of the current command, which it has yet to be shown.
     outputs: Outputs,
+    /// Those that follow the command's result.
+    sequels: Outputs,
 }
 
 impl RaftGroupState {
@@ -145,7 +148,9 @@ impl RaftGroupState {
         let earliest = earliest.max(self.time_bounds.earliest);
         self.time_bounds = TimeBounds { earliest, latest: latest.max(earliest) };
         self.apply_empty(term);
-        let observer = &mut Observer { role, observe, outputs: take(&mut self.spares.outputs) };
+        self.digest_basis();
+        let outputs = take(&mut self.spares.outputs);
+        let observer = &mut Observer { role, observe, outputs, sequels: Outputs::new() };
         self.apply_commands(rest, entry, observer)?;
         self.spares.keep_outputs(take(&mut observer.outputs));
         self.intents.shrink();
@@ -162,76 +167,114 @@ impl RaftGroupState {
         observer: &mut Observer,
     ) -> postcard::Result<()> {
         let mut unfetched = commands.len();
-        while !commands.is_empty() {
-            if !BatchCommand::begins(commands) {
-                commands = self.apply_general(commands, observer)?;
-                continue;
-            }
-            if commands.len() <= unfetched {
+        while let [tag, ..] = *commands {
+            if commands.len() <= unfetched && BatchCommand::begins(commands) {
                 unfetched = self.prefetch_for(commands, buffer);
             }
-            commands = self.apply_flat(commands, buffer, observer).ok_or(MALFORMED)?;
+            let rest = match tag {
+                flat::PREPARE => self.apply_prepare(commands, buffer, observer),
+                flat::DECIDE => self.apply_decide(commands, buffer, observer),
+                flat::RESOLVE => self.apply_resolve(commands, observer),
+                flat::FORGET => self.apply_forget(commands),
+                _ => Some(self.apply_general(commands, observer)?),
+            };
+            commands = rest.ok_or(MALFORMED)?;
         }
         Ok(())
     }
 
-    /// Applies the first of the commands, and returns the rest.
-    #[inline(always)]
-    fn apply_flat<'a>(
+    /// This and the next four apply the first of the commands, and return the rest.
+    #[inline(never)]
+    fn apply_prepare<'a>(
         &mut self,
         commands: &'a [u8],
         buffer: &Bytes,
         observer: &mut Observer,
     ) -> Option<&'a [u8]> {
-        let (command, rest) = BatchCommand::read(commands)?;
-        match &command {
-            BatchCommand::Prepare(prepare) => self.apply_prepare(prepare, buffer, observer)?,
-            BatchCommand::Decide(decide) => self.apply_decide(decide, buffer, observer)?,
-            BatchCommand::Resolve(resolve) => self.apply_resolve(resolve, observer)?,
-            BatchCommand::Forget(forget) => self.records.forget(*forget),
-        }
+        let (prepare, rest) = PrepareCommand::read(commands)?;
+        let prepared = self.prepare(&prepare, &SubBatchRef::open(prepare.sub_batch, buffer)?);
+        self.end_command(
+            observer,
+            #[inline(always)]
+            |state| {
+                Some(ApplyOutput::Prepared {
+                    attempt: prepare.attempt,
+                    vote: state.vote_of(prepared),
+                })
+            },
+        );
         Some(rest)
     }
 
     #[inline(never)]
-    fn apply_prepare(
+    fn apply_decide<'a>(
         &mut self,
-        prepare: &PrepareCommand,
+        commands: &'a [u8],
         buffer: &Bytes,
         observer: &mut Observer,
-    ) -> Option<()> {
-        let vote = self.prepare(prepare, &SubBatchRef::open(prepare.sub_batch, buffer)?);
-        self.end_command(observer, || {
-            Some(ApplyOutput::Prepared { attempt: prepare.attempt, vote })
-        });
-        Some(())
+    ) -> Option<&'a [u8]> {
+        let (decide, rest) = DecideCommand::read(commands)?;
+        let sub_batch = &SubBatchRef::open(decide.sub_batch, buffer)?;
+        let tail;
+        let votes = match decide.is_plain() {
+            true => Ok(&PartResults::NONE),
+            false => {
+                tail = decide.votes()?;
+                tail.as_ref()
+            }
+        };
+        let other = self.decide(&decide, votes, sub_batch, &mut observer.outputs);
+        self.end_command(
+            observer,
+            #[inline(always)]
+            |state| {
+                let result = other.map_or_else(
+                    || DecideResult::Final(Ok(state.spares.results.receipt())),
+                    |it| *it,
+                );
+                Some(ApplyOutput::Decided { attempt: decide.attempt, result })
+            },
+        );
+        self.spares.results.clear();
+        Some(rest)
     }
 
     #[inline(never)]
-    fn apply_decide(
+    fn apply_resolve<'a>(
         &mut self,
-        decide: &DecideCommand,
-        buffer: &Bytes,
+        commands: &'a [u8],
         observer: &mut Observer,
-    ) -> Option<()> {
-        let (sub_batch, votes) = (&SubBatchRef::open(decide.sub_batch, buffer)?, &decide.votes()?);
-        let result = self.decide(observer.role, decide, votes, sub_batch, &mut observer.outputs);
-        self.end_command(observer, || {
-            Some(ApplyOutput::Decided { attempt: decide.attempt, result })
-        });
-        Some(())
+    ) -> Option<&'a [u8]> {
+        let (resolve, rest) = ResolveCommand::read(commands)?;
+        let tail;
+        let decision = match resolve.is_plain() {
+            true => &Decision::Commit(None),
+            false => {
+                tail = resolve.decision()?;
+                &tail
+            }
+        };
+        let ack = self.resolve(&resolve, decision, &mut observer.outputs);
+        let is_finished = !matches!(observer.outputs.last(), Some(ApplyOutput::Unfinished(_)));
+        self.end_command(
+            observer,
+            #[inline(always)]
+            |_| {
+                if is_finished {
+                    Some(ApplyOutput::Resolved { attempt: resolve.attempt, ack })
+                } else {
+                    None
+                }
+            },
+        );
+        Some(rest)
     }
 
     #[inline(never)]
-    fn apply_resolve(&mut self, resolve: &ResolveCommand, observer: &mut Observer) -> Option<()> {
-        let (&ResolveCommand { attempt, position, committed, .. }, out) =
-            (resolve, &mut observer.outputs);
-        let ack = self.resolve(attempt, position, &resolve.decision()?, committed, out);
-        let is_finished = !matches!(out.last(), Some(ApplyOutput::Unfinished(_)));
-        self.end_command(observer, || {
-            is_finished.then_some(ApplyOutput::Resolved { attempt, ack })
-        });
-        Some(())
+    fn apply_forget<'a>(&mut self, commands: &'a [u8]) -> Option<&'a [u8]> {
+        let (forget, rest) = ForgetCommand::read(commands)?;
+        self.records.forget(forget);
+        Some(rest)
     }
 
     /// Does what follows from a command, and shows its outputs. Only a leader is shown its `result`.
@@ -239,34 +282,34 @@ impl RaftGroupState {
     fn end_command(
         &mut self,
         observer: &mut Observer,
-        result: impl FnOnce() -> Option<ApplyOutput>,
+        result: impl FnOnce(&Self) -> Option<ApplyOutput>,
     ) {
         let has_sequels = !self.wake_candidates.is_empty() || !self.changes.is_empty();
-        let sequels = if has_sequels { self.take_sequels() } else { Outputs::new() };
+        if has_sequels {
+            self.take_sequels(&mut observer.sequels);
+        }
         if !observer.outputs.is_empty() {
             observer.show_outputs(self);
         }
         if observer.role == ApplyRole::Leader
-            && let Some(result) = result()
+            && let Some(result) = result(self)
         {
             (observer.observe)(result, self);
         }
         if has_sequels {
-            observer.outputs.extend(sequels);
+            observer.outputs.append(&mut observer.sequels);
             observer.show_outputs(self);
         }
     }
 
     /// Wakes the intents that the command has unblocked, and publishes the changes that it has made.
     #[inline(never)]
-    fn take_sequels(&mut self) -> Outputs {
-        let mut outputs = Outputs::new();
-        self.wake_queued(&mut outputs);
-        self.publish_changes(&mut outputs);
-        outputs
+    fn take_sequels(&mut self, out: &mut Outputs) {
+        self.wake_queued(out);
+        self.publish_changes(out);
     }
 
-    /// Applies the first of the commands, which is in postcard, and returns the rest.
+    /// The command is in postcard.
     #[inline(never)]
     fn apply_general<'a>(
         &mut self,
@@ -282,7 +325,8 @@ impl RaftGroupState {
             self.apply_commands(flat, flat, observer)?;
         } else {
             self.apply_rare_command(command, &mut observer.outputs);
-            self.end_command(observer, || None);
+            self.digest_basis();
+            self.end_command(observer, |_| None);
         }
         Ok(rest)
     }

@@ -292,6 +292,7 @@ impl RaftGroupState {
         }
     }
 
+    #[inline(always)]
     fn write(
         &mut self,
         key: KeyRef,

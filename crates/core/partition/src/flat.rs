@@ -3,11 +3,11 @@
 //! A letter between leaders holds the same bytes as the log, so a leader copies it into an entry undecoded.
 //!
 //! ```text
-//! every command  tag | flags | home | term | sequence | [session] | [high halves of the term and the sequence]
-//! Prepare        arrived | length | [first attempt] | sub-batch
+//! every command  tag | flags | home | term | sequence | [session] | [the whole term, and the high half of the sequence]
+//! Prepare        arrived | length | [its high half] | [first attempt] | sub-batch
 //! Decide         the same | count | voters | [tail: other results, or the reason to abort]
 //! Resolve        [position] | [its high half] | [commit time] | [tail: any decision but a plain commit]
-//! Forget         the sequence number at which its range ends
+//! Forget         the length of its range
 //! ```
 //!
 //! A flag says whether each bracketed field is there. Numbers are little-endian, and a tail is postcard after its
@@ -24,19 +24,20 @@ use crate::{
     SessionId,
 };
 
-const PREPARE: u8 = 0x80;
-const DECIDE: u8 = 0x81;
-const RESOLVE: u8 = 0x82;
-const FORGET: u8 = 0x83;
+pub(crate) const PREPARE: u8 = 0x80;
+pub(crate) const DECIDE: u8 = 0x81;
+pub(crate) const RESOLVE: u8 = 0x82;
+pub(crate) const FORGET: u8 = 0x83;
 
 // The flags of any command.
 const HAS_SESSION: u8 = 1;
-const HAS_HIGH_HALVES: u8 = 2;
+const IS_WIDE: u8 = 2;
 const HAS_TAIL: u8 = 4;
 // Those of a Prepare or a Decide.
 const HAS_FIRST_ATTEMPT: u8 = 8;
 const IS_CHECKED: u8 = 16;
 const BEGINS_TTL: u8 = 32;
+const IS_LONG: u8 = 64;
 // Those of a Resolve.
 const HAS_POSITION: u8 = 8;
 const HAS_HIGH_POSITION: u8 = 16;
@@ -51,8 +52,16 @@ struct Head {
     tag: u8,
     flags: u8,
     home: U16,
-    term: U32,
+    term: U16,
     sequence: U32,
+}
+
+/// What an attempt has that does not fit in the head.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Wide {
+    term: U64,
+    high_sequence: U32,
 }
 
 /// What follows the head of a Prepare or a Decide.
@@ -60,7 +69,7 @@ struct Head {
 #[repr(C)]
 struct Opening {
     arrived: Time,
-    sub_batch_len: U32,
+    sub_batch_len: U16,
 }
 
 /// A whole [`Attempt`] of a fixed size.
@@ -286,8 +295,9 @@ impl ForgetCommand {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
+        let count = self.below.saturating_sub(self.first.sequence);
         write_head(FORGET, 0, self.first, out);
-        put(U64::new(self.below), out);
+        put(U32::new(count.try_into().expect("no session has so many records")), out);
     }
 }
 
@@ -368,10 +378,10 @@ impl<'a> Fields<'a> {
         if fields.has(HAS_SESSION) {
             fields.attempt.session = SessionId(fields.take::<U32>()?.get());
         }
-        if fields.has(HAS_HIGH_HALVES) {
-            let &[term, sequence] = fields.take()?;
-            fields.attempt.term = Term(join(head.term, term));
-            fields.attempt.sequence = join(head.sequence, sequence);
+        if fields.has(IS_WIDE) {
+            let Wide { term, high_sequence } = fields.take()?;
+            fields.attempt.term = Term(term.get());
+            fields.attempt.sequence = join(head.sequence, *high_sequence);
         }
         Some(fields)
     }
@@ -409,17 +419,21 @@ impl<'a> Fields<'a> {
 
     #[inline(always)]
     fn forget(&mut self) -> Option<ForgetCommand> {
-        Some(ForgetCommand { first: self.attempt, below: self.take::<U64>()?.get() })
+        let below = self.attempt.sequence.saturating_add(self.take::<U32>()?.get().into());
+        Some(ForgetCommand { first: self.attempt, below })
     }
 
     #[inline(always)]
     fn opening(&mut self) -> Option<(Priority, &'a [u8])> {
         let Opening { arrived, sub_batch_len } = self.take()?;
-        let mut first = self.attempt;
+        let (mut first, mut len) = (self.attempt, u32::from(sub_batch_len.get()));
+        if self.has(IS_LONG) {
+            len |= u32::from(self.take::<U16>()?.get()) << 16;
+        }
         if self.has(HAS_FIRST_ATTEMPT) {
             first = self.take::<PackedAttempt>()?.get();
         }
-        Some((Priority { arrived: arrived.get(), first }, self.bytes(*sub_batch_len)?))
+        Some((Priority { arrived: arrived.get(), first }, self.bytes(len.into())?))
     }
 
     #[inline(always)]
@@ -454,15 +468,15 @@ impl<'a> Fields<'a> {
 #[inline(always)]
 fn write_head(tag: u8, flags: u8, attempt: Attempt, out: &mut Vec<u8>) {
     let Attempt { home, term: Term(term), session, sequence } = attempt;
-    let is_wide = high_half(term | sequence) > 0;
-    let flags = flags | flag(HAS_SESSION, attempt.is_remote()) | flag(HAS_HIGH_HALVES, is_wide);
-    let [low_term, low_sequence] = [term, sequence].map(|it| U32::new(it as u32));
+    let is_wide = term > u16::MAX.into() || high_half(sequence) > 0;
+    let flags = flags | flag(HAS_SESSION, attempt.is_remote()) | flag(IS_WIDE, is_wide);
+    let (low_term, low_sequence) = (U16::new(term as u16), U32::new(sequence as u32));
     put(Head { tag, flags, home: group_field(home), term: low_term, sequence: low_sequence }, out);
     if attempt.is_remote() {
         put(U32::new(session.0), out);
     }
     if is_wide {
-        put([term, sequence].map(|it| U32::new(high_half(it))), out);
+        put(Wide { term: term.into(), high_sequence: high_half(sequence).into() }, out);
     }
 }
 
@@ -475,8 +489,18 @@ fn write_opening(
     sub_batch: &[u8],
     out: &mut Vec<u8>,
 ) {
-    write_head(tag, flags | flag(HAS_FIRST_ATTEMPT, first != attempt), attempt, out);
-    put(Opening { arrived: Time::new(arrived), sub_batch_len: length(sub_batch.len()) }, out);
+    let len = length(sub_batch.len()).get();
+    let is_long = len > u16::MAX.into();
+    write_head(
+        tag,
+        flags | flag(HAS_FIRST_ATTEMPT, first != attempt) | flag(IS_LONG, is_long),
+        attempt,
+        out,
+    );
+    put(Opening { arrived: Time::new(arrived), sub_batch_len: U16::new(len as u16) }, out);
+    if is_long {
+        put(U16::new((len >> 16) as u16), out);
+    }
     if first != attempt {
         put(PackedAttempt::new(first), out);
     }
@@ -564,7 +588,7 @@ mod tests {
             (attempt, first) in (any_attempt(), prop::option::of(any_attempt())),
             (time, position) in (0..1u64 << 48, prop::option::of(any_number())),
             [one, other] in any::<[bool; 2]>(),
-            sub_batch in prop::collection::vec(any::<u8>(), 0..9),
+            sub_batch in prop_oneof![9 => 0..9usize, 1 => 65_534..65_538usize].prop_map(|len| vec![7; len]),
         ) {
             let priority = Priority { arrived: Timestamp(time), first: first.unwrap_or(attempt) };
             let (position, sub_batch) = (position.map(ApplyPosition), &sub_batch[..]);
@@ -596,7 +620,7 @@ mod tests {
             prop_assert_eq!((read.attempt, read.position, read.committed), (attempt, position, committed));
             prop_assert_eq!(read.decision(), Some(decision));
 
-            let forget = ForgetCommand { first: attempt, below: time };
+            let forget = ForgetCommand { first: attempt, below: attempt.sequence.saturating_add(time >> 16) };
             forget.write(forgotten);
             prop_assert_eq!(read_whole(forgotten), BatchCommand::Forget(forget));
         }

@@ -7,7 +7,7 @@
 
 use std::mem::take;
 
-use kore_model::{AbortReason, FinalOutcome, Receipt};
+use kore_model::AbortReason;
 
 use crate::evaluate::EvalError;
 use crate::intent::{IntentState, WaitDie};
@@ -16,93 +16,100 @@ use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::txn_record::Phase;
 use crate::{
-    ApplyOutput, ApplyRole, Attempt, DecideCommand, DecideResult, Duplicate, PartResults,
-    Participants, RaftGroupCommand, RaftGroupState, TxnRecord, Vote, Voter,
+    ApplyOutput, Attempt, DecideCommand, DecideResult, Duplicate, PartResults, Participants,
+    RaftGroupCommand, RaftGroupState, TxnRecord, Vote, Voter,
 };
 
 impl RaftGroupState {
-    /// `votes` is the command's tail. A follower's result may lack the receipt.
+    /// `votes` is the command's tail. Returns `None` if the batch has committed, and its results
+    /// have been gathered. The caller must clear those.
     #[inline(always)]
     pub(crate) fn decide(
         &mut self,
-        role: ApplyRole,
         decide: &DecideCommand,
-        votes: &Result<PartResults, AbortReason>,
+        votes: Result<&PartResults, &AbortReason>,
         sub_batch: &SubBatchRef,
         out: &mut Outputs,
-    ) -> DecideResult {
-        let attempt = decide.attempt;
+    ) -> Option<Box<DecideResult>> {
+        let (attempt, id) = (decide.attempt, sub_batch.id());
         // Rule 1: once a later term has begun, home may already have reported this attempt as
         // aborted.
         if attempt.term != self.term {
-            return DecideResult::Conflict;
+            return ends(DecideResult::Conflict);
         }
         let reserved = self.intents.find(attempt);
         // Rule 4: check the request ID before the votes, because a retry of a committed batch fails
         // its own conditions.
-        if let Some(id) = &sub_batch.id()
+        if let Some(id) = &id
             && let Some(duplicate) = self.judge_id(id)
         {
             self.release_any(reserved);
             // If it is not, the ID is too old, and an earlier copy of the batch may still commit.
             let is_settled = self.is_settled(id, &duplicate);
-            return if is_settled {
+            return ends(if is_settled {
                 DecideResult::Duplicate(duplicate)
             } else {
                 DecideResult::Conflict
-            };
+            });
         }
         if self.fence_stops(sub_batch, decide.voters) {
             self.release_any(reserved);
-            return DecideResult::Conflict;
+            return ends(DecideResult::Conflict);
         }
         match self.wait_die(reserved, &decide.priority, sub_batch) {
             WaitDie::Proceed => {}
-            WaitDie::Die => return DecideResult::Conflict,
+            WaitDie::Die => return ends(DecideResult::Conflict),
             // Queueing takes a second Decide, and a remote coordinator sends only one.
-            WaitDie::Wait if attempt.is_remote() => return DecideResult::Conflict,
-            WaitDie::Wait => return self.queue_decide(decide, reserved, sub_batch),
+            WaitDie::Wait if attempt.is_remote() => return ends(DecideResult::Conflict),
+            WaitDie::Wait => return ends(self.queue_decide(decide, reserved, sub_batch)),
         }
-        let evaluated = match votes {
-            Ok(away) => self.evaluate(sub_batch, self.precheck(sub_batch)).and_then(|own| {
-                let fits = own.read_bytes() + away.read_bytes() <= sub_batch.read_bytes_max();
-                if fits { Ok((own, away)) } else { Err(AbortReason::ReadsTooLarge.into()) }
-            }),
-            Err(reason) => Err(self.weigh_vote_against(reason, sub_batch)),
+        let away = match votes {
+            Ok(away) => away,
+            Err(reason) => {
+                let error = self.weigh_vote_against(reason, sub_batch);
+                return ends(self.decide_against(decide, reserved, sub_batch, error));
+            }
         };
-        let (own, away) = match evaluated {
-            Ok(results) => results,
-            Err(error) => return self.decide_against(decide, reserved, sub_batch, error),
+        let own = match self.evaluate(sub_batch, self.precheck(sub_batch)) {
+            Ok(own) => own,
+            Err(error) => return ends(self.decide_against(decide, reserved, sub_batch, error)),
         };
+        if own.read_bytes() + away.read_bytes() > sub_batch.read_bytes_max() {
+            let error = AbortReason::ReadsTooLarge.into();
+            return ends(self.decide_against(decide, reserved, sub_batch, error));
+        }
 
         let is_applied = self.apply_sub_batch(sub_batch, &own, None, out);
         let (results, mut participants) = (&mut self.spares.results, Participants::new());
-        results.add(&own);
-        results.add(away);
         let (mut has_events, mut has_id) = (false, false);
         for voter in decide.voters {
-            let (participant, writes) = (voter.participant(), voter.writes());
-            writes
-                .iter(participant.position)
-                .for_each(|(number, it)| results.add_write(number, it));
+            let participant = voter.participant();
+            for (number, written) in voter.writes().iter(participant.position) {
+                results.add_write(number, written);
+            }
             has_events |= participant.has_events;
             has_id |= participant.has_id;
             participants.push(participant);
         }
+        results.add(away);
+        results.add(&own);
         if !is_applied || has_events {
             let unapplied = (!is_applied).then_some(own);
-            return self.await_offsets(decide, reserved, sub_batch, unapplied, participants);
+            return ends(self.await_offsets(decide, reserved, sub_batch, unapplied, participants));
         }
+        own.discard();
         results.sort();
-        let is_read = has_id || role == ApplyRole::Leader;
-        let outcome = Ok(if is_read { results.receipt() } else { Receipt::default() });
+        if !participants.is_empty() {
+            let phase = Phase::Resolving(has_id.then(|| Ok(results.receipt()).into()));
+            let record = TxnRecord { participants, phase, committed: Some(self.commit_time()) };
+            self.insert_record(attempt, record);
+        }
         self.release_any(reserved);
-        if let Some(id) = &sub_batch.id() {
+        if let Some(id) = &id {
             self.note_start();
             self.request_ids.remember(id, self.spares.results.pack(), self.time_bounds);
         }
-        self.spares.results.clear();
-        self.record_outcome(attempt, participants, outcome)
+        None
     }
 
     #[inline(always)]
@@ -120,8 +127,13 @@ impl RaftGroupState {
         sub_batch: &SubBatchRef,
     ) -> DecideResult {
         assert!(reserved.is_none(), "{} has one intent here at a time", decide.attempt);
-        self.enqueue(decide.attempt, decide.priority, sub_batch);
+        self.enqueue_decide(decide, sub_batch);
         DecideResult::Queued
+    }
+
+    fn enqueue_decide(&mut self, decide: &DecideCommand, sub_batch: &SubBatchRef) -> IntentId {
+        let position = self.position_for(decide.attempt);
+        self.enqueue((decide.attempt, position), decide.priority, None, sub_batch)
     }
 
     /// Another copy of a late batch may have committed, so a vote against it is no outcome.
@@ -156,7 +168,11 @@ impl RaftGroupState {
             self.remember(id, &outcome);
         }
         let participants = decide.voters.iter().map(Voter::participant).collect();
-        self.record_outcome(decide.attempt, participants, outcome)
+        let record = TxnRecord::resolving(participants, &outcome, Some(self.commit_time()));
+        if !record.participants.is_empty() {
+            self.insert_record(decide.attempt, record);
+        }
+        DecideResult::Final(outcome)
     }
 
     /// Keeps the gathered results and home's locks until a Complete. `unapplied` has home's own results
@@ -177,7 +193,7 @@ impl RaftGroupState {
                 self.intents.renew(id, position);
                 id
             }
-            None => self.enqueue(decide.attempt, decide.priority, sub_batch),
+            None => self.enqueue_decide(decide, sub_batch),
         };
         if let Some(results) = unapplied {
             // Completes publish the rest. Reads wait for this as for a participant's vote.
@@ -226,21 +242,6 @@ impl RaftGroupState {
         Some(DecideResult::Final(outcome))
     }
 
-    /// Creates a transaction record if any participant must be told the outcome.
-    #[inline(always)]
-    fn record_outcome(
-        &mut self,
-        attempt: Attempt,
-        participants: Participants,
-        outcome: FinalOutcome,
-    ) -> DecideResult {
-        let record = TxnRecord::resolving(participants, &outcome, Some(self.commit_time()));
-        if !record.participants.is_empty() {
-            self.insert_record(attempt, record);
-        }
-        DecideResult::Final(outcome)
-    }
-
     #[inline(always)]
     fn insert_record(&mut self, attempt: Attempt, record: TxnRecord) {
         // A remote coordinator's Decide is another node's input, so it must not be able to stop us.
@@ -248,4 +249,10 @@ impl RaftGroupState {
         let is_new = self.records.insert(attempt, record);
         assert!(is_new || attempt.is_remote(), "{attempt} is decided once");
     }
+}
+
+/// A result other than a commit. It is boxed, so that a follower has nothing to drop after a commit.
+#[cold]
+fn ends(result: DecideResult) -> Option<Box<DecideResult>> {
+    Some(result.into())
 }

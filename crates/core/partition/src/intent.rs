@@ -18,7 +18,7 @@ use crate::output::Outputs;
 use crate::sub_batch::{Kinds, SubBatchRef};
 use crate::{
     ApplyOutput, ApplyPosition, Attempt, DecideResult, PartResults, Priority, RaftGroupState,
-    SubBatch, Vote, rare,
+    ResolveCommand, SubBatch, Vote, rare,
 };
 
 /// One attempt's sub-batch on this Raft group, from its Prepare until its Resolve.
@@ -62,6 +62,20 @@ pub(crate) enum WaitDie {
 }
 
 impl Intent {
+    /// Rule 3: a Resolve that has a position is only for the intent that was made there.
+    #[inline(always)]
+    pub fn is_named_by(&self, resolve: &ResolveCommand) -> bool {
+        resolve.position.is_none_or(|position| position == self.position)
+    }
+
+    /// Drops it. For one with plain results, that takes a third of the instructions that the derived code does.
+    #[inline(always)]
+    pub fn discard(self) {
+        if let Self { state: IntentState::Voted(Vote::Yes { results, .. }), .. } = self {
+            results.discard();
+        }
+    }
+
     /// Its vote, if it has cast one and is not yet applied.
     #[inline(always)]
     pub fn pending_vote(&self) -> Option<&Vote> {
@@ -78,9 +92,10 @@ impl RaftGroupState {
         priority: &Priority,
         sub_batch: &SubBatchRef,
     ) -> WaitDie {
-        if self.intents.has_locks() && sub_batch.locks().any(|it| self.intents.is_locked(it.target))
-        {
-            return self.settle_conflicts(own, priority, sub_batch);
+        for lock in sub_batch.locks() {
+            if self.intents.is_locked(lock.target) {
+                return self.settle_conflicts(own, priority, sub_batch);
+            }
         }
         WaitDie::Proceed
     }
@@ -152,22 +167,42 @@ impl RaftGroupState {
         sub_batch.id().is_none_or(|id| self.duplicate(&id).is_none()).then_some(bytes)
     }
 
-    /// Creates an intent, and adds it to the back of the queue of each lock that it needs.
+    /// Gives the attempt's new intent its position.
     #[inline(always)]
-    pub(crate) fn enqueue(
+    pub(crate) fn position_for(&mut self, attempt: Attempt) -> ApplyPosition {
+        let position = self.next_position();
+        self.tears.on_intent(attempt, position);
+        position
+    }
+
+    /// Adds the newest intent, and puts it at the back of the queue of each lock that it needs.
+    #[inline(always)]
+    pub(crate) fn add_intent(
         &mut self,
         attempt: Attempt,
-        priority: Priority,
+        intent: Intent,
         sub_batch: &SubBatchRef,
     ) -> IntentId {
-        let (position, since) = (self.next_position(), self.time_bounds.earliest);
-        self.tears.on_intent(attempt, position);
-        let (shared, state) = (sub_batch.to_shared(), IntentState::Queued);
-        let intent =
-            Intent { position, since, priority, sub_batch: shared, state, ttl_start: None };
         let id = self.intents.push(attempt, intent);
-        sub_batch.locks().for_each(|lock| self.intents.lock(id, lock));
+        for lock in sub_batch.locks() {
+            self.intents.lock(id, lock);
+        }
         id
+    }
+
+    /// Adds an intent that has yet to vote.
+    #[inline(never)]
+    pub(crate) fn enqueue(
+        &mut self,
+        (attempt, position): (Attempt, ApplyPosition),
+        priority: Priority,
+        ttl_start: Option<Timestamp>,
+        sub_batch: &SubBatchRef,
+    ) -> IntentId {
+        let (since, shared) = (self.time_bounds.earliest, sub_batch.to_shared());
+        let state = IntentState::Queued;
+        let intent = Intent { position, since, priority, sub_batch: shared, state, ttl_start };
+        self.add_intent(attempt, intent, sub_batch)
     }
 
     /// Rule 6: after the sub-batch is applied, releases all its locks but those on the request ID
@@ -185,7 +220,7 @@ impl RaftGroupState {
     /// Drops the intent, and releases its locks.
     #[inline(never)]
     pub(crate) fn release(&mut self, id: IntentId) -> Intent {
-        let intent = self.intents.remove(id);
+        let intent = self.intents.take(id);
         self.unlock(id, intent.sub_batch.open().locks());
         intent
     }
@@ -228,7 +263,10 @@ impl RaftGroupState {
                     Some(duplicate) => Err(duplicate.into()),
                     None => self.evaluate(sub_batch, self.precheck(sub_batch)),
                 };
-                let vote = self.vote(id, sub_batch, evaluated);
+                let vote = match evaluated {
+                    Ok(results) => self.vote_after_waiting(id, results),
+                    Err(error) => self.vote_against(id, sub_batch, error),
+                };
                 out.push(ApplyOutput::Prepared { attempt, vote: Some(vote) });
             }
         }

@@ -133,15 +133,29 @@ impl Intents {
         id
     }
 
-    /// Removes an intent, whose locks the caller must release.
+    /// Removes the attempt's intent if it is wanted. The caller must release its locks.
     #[inline(always)]
-    pub fn remove(&mut self, id: IntentId) -> Intent {
-        let (attempt, intent) = self.slots.remove(id.slot());
-        let entry = self.by_attempt.find_entry(hash_of(&self.hasher, attempt), |&it| it == id);
-        entry.expect("every intent is in the index").remove();
+    pub fn take_if(
+        &mut self,
+        attempt: Attempt,
+        is_wanted: impl FnOnce(&Intent) -> bool,
+    ) -> Option<(IntentId, Intent)> {
+        let is_match = |id: &IntentId| self.slots[id.slot()].0 == attempt;
+        let entry = self.by_attempt.find_entry(hash_of(&self.hasher, attempt), is_match).ok()?;
+        if !is_wanted(&self.slots[entry.get().slot()].1) {
+            return None;
+        }
+        let (id, _) = entry.remove();
         self.unlink(id);
+        let (_, intent) = self.slots.remove(id.slot());
         self.uncount(&intent.state);
-        intent
+        Some((id, intent))
+    }
+
+    /// Like [`Self::take_if`], for one that has been found.
+    #[inline(never)]
+    pub fn take(&mut self, id: IntentId) -> Intent {
+        self.take_if(self.attempt(id), |_| true).expect("it is in the index").1
     }
 
     #[inline(always)]
@@ -335,9 +349,9 @@ mod tests {
     }
 
     fn remove(ring: &mut Intents, sequence: u64) -> Option<u64> {
-        let id = ring.find(attempt(sequence))?;
+        let (id, intent) = ring.take_if(attempt(sequence), |_| true)?;
         ring.unlock(id, lock(sequence));
-        Some(ring.remove(id).position.0)
+        Some(intent.position.0)
     }
 
     #[test]

@@ -9,16 +9,19 @@ use kore_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::receipt_parts::ReceiptParts;
+use crate::time::BasisDigest;
 use crate::{ApplyPosition, Attempt, Duplicate, PartResults, RaftGroupCommand, SnapshotCommand};
 
 /// The outputs of one command.
 pub(crate) type Outputs = Vec<ApplyOutput>;
 
-/// Empty buffers that are used again, because an allocation usually waits for memory. They are no part of the state.
+/// What applying an entry works with. Its buffers are used again, because an allocation usually waits for memory.
+/// It is no part of the state.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Spares {
     pub outputs: Outputs,
     pub results: ReceiptParts,
+    pub basis: BasisDigest,
 }
 
 impl Spares {

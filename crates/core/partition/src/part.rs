@@ -232,9 +232,9 @@ impl ExpectRef<'_> {
 
 impl EventRef<'_> {
     /// The event as slices of `buffer`, from which it was decoded.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn to_shared(self, buffer: &Bytes) -> Event {
-        let keep = |field: Option<&[u8]>| field.map(|field| buffer.slice_ref(field));
+        let keep = |field: Option<&[u8]>| Some(crate::slice_of(buffer, field?));
         let (headers, created) = match self.extras {
             EventExtras::None => (Vec::new(), None),
             extras => extras.to_shared(buffer),

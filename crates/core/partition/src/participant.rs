@@ -10,9 +10,16 @@ use crate::locks::Lock;
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    Ack, ApplyOutput, ApplyPosition, Attempt, CommitTime, Decision, PartResults, PrepareCommand,
-    RaftGroupCommand, RaftGroupState, SubBatch, Vote, rare,
+    Ack, ApplyOutput, ApplyPosition, Attempt, Decision, PartResults, PrepareCommand,
+    RaftGroupCommand, RaftGroupState, ResolveCommand, SubBatch, Vote, rare,
 };
+
+/// What has become of a Prepare.
+pub(crate) enum Prepared {
+    /// The attempt has this intent, which has the vote unless it waits for a lock.
+    Held(IntentId),
+    Refused(Box<Vote>),
+}
 
 impl RaftGroupState {
     /// The vote of the attempt's intent, if it has voted and is not yet applied.
@@ -26,67 +33,91 @@ impl RaftGroupState {
         matches!(intent.state, IntentState::Applied(_)).then_some(intent.position)
     }
 
-    /// Locks and evaluates the sub-batch. Returns `None` if it has to wait for a lock.
+    /// Locks and evaluates the sub-batch.
     #[inline(always)]
     pub(crate) fn prepare(
         &mut self,
         prepare: &PrepareCommand,
         sub_batch: &SubBatchRef,
-    ) -> Option<Vote> {
-        if let Some(intent) = self.intents.get(prepare.attempt) {
-            return intent.pending_vote().cloned();
+    ) -> Prepared {
+        let PrepareCommand { attempt, priority, .. } = *prepare;
+        if let Some(id) = self.intents.find(attempt) {
+            return Prepared::Held(id);
         }
         let precheck = self.precheck(sub_batch);
         if precheck.depends_on_time(sub_batch) && !prepare.is_checked {
-            return Vote::Conflict.into();
+            return Prepared::Refused(Vote::Conflict.into());
         }
         if let Some(id) = &sub_batch.id()
             && let Some(duplicate) = self.judge_id(id)
         {
             let is_settled = self.is_settled(id, &duplicate);
-            return Some(if is_settled { Vote::Duplicate(duplicate) } else { Vote::Conflict });
+            let vote = if is_settled { Vote::Duplicate(duplicate) } else { Vote::Conflict };
+            return Prepared::Refused(vote.into());
         }
         let action = self.wait_die(None, &prepare.priority, sub_batch);
         if action == WaitDie::Die {
-            return Some(Vote::Conflict);
+            return Prepared::Refused(Box::new(Vote::Conflict));
         }
-        let intent = self.enqueue(prepare.attempt, prepare.priority, sub_batch);
-        if prepare.begins_ttl {
-            self.intents.get_mut(intent).ttl_start = Some(self.time_bounds.latest);
-        }
+        let position = self.position_for(attempt);
+        let ttl_start = prepare.begins_ttl.then_some(self.time_bounds.latest);
         if action == WaitDie::Wait {
-            return None;
+            return Prepared::Held(self.enqueue(
+                (attempt, position),
+                priority,
+                ttl_start,
+                sub_batch,
+            ));
         }
-        let evaluated = self.evaluate(sub_batch, precheck);
-        Some(self.vote(intent, sub_batch, evaluated))
+        let results = match self.evaluate(sub_batch, precheck) {
+            Ok(results) => results,
+            Err(error) => {
+                let id = self.enqueue((attempt, position), priority, ttl_start, sub_batch);
+                return Prepared::Refused(self.vote_against(id, sub_batch, error).into());
+            }
+        };
+        if prepare.begins_ttl {
+            self.note_start();
+        }
+        let (since, shared) = (self.time_bounds.earliest, sub_batch.to_shared());
+        let state = IntentState::Voted(Vote::Yes { position, results });
+        let intent = Intent { position, since, priority, sub_batch: shared, state, ttl_start };
+        Prepared::Held(self.add_intent(attempt, intent, sub_batch))
     }
 
-    /// Casts the vote of an intent that holds its locks, and keeps only the locks that the vote needs.
     #[inline(always)]
-    pub(crate) fn vote(
-        &mut self,
-        id: IntentId,
-        sub_batch: &SubBatchRef,
-        evaluated: Result<PartResults, EvalError>,
-    ) -> Vote {
-        let results = match evaluated {
-            Ok(results) => results,
-            Err(error) => return self.vote_against(id, sub_batch, error),
-        };
+    pub(crate) fn vote_of(&self, prepared: Prepared) -> Option<Vote> {
+        match prepared {
+            Prepared::Held(id) => match self.intents[id].pending_vote()? {
+                &Vote::Yes { position, ref results } => {
+                    Some(Vote::Yes { position, results: results.clone() })
+                }
+                vote => Some(vote.clone()),
+            },
+            Prepared::Refused(vote) => Some(*vote),
+        }
+    }
+
+    /// Casts the vote of an intent that has waited for its locks. Its TTLs begin only now.
+    pub(crate) fn vote_after_waiting(&mut self, id: IntentId, results: PartResults) -> Vote {
         let Intent { position, ttl_start, .. } = self.intents.get_mut(id);
-        let position = *position;
+        let vote = Vote::Yes { position: *position, results };
         if let Some(start) = ttl_start {
-            // The intent may have waited for its locks.
             *start = self.time_bounds.latest;
             self.note_start();
         }
-        let vote = Vote::Yes { position, results: results.clone() };
-        self.intents.set_state(id, IntentState::Voted(Vote::Yes { position, results }));
+        self.intents.set_state(id, IntentState::Voted(vote.clone()));
         vote
     }
 
+    /// Casts any other vote, and keeps only the lock that the vote needs.
     #[cold]
-    fn vote_against(&mut self, id: IntentId, sub_batch: &SubBatchRef, error: EvalError) -> Vote {
+    pub(crate) fn vote_against(
+        &mut self,
+        id: IntentId,
+        sub_batch: &SubBatchRef,
+        error: EvalError,
+    ) -> Vote {
         let position = sub_batch.id().map(|_| self.intents[id].position);
         let vote = match error {
             EvalError::Abort(reason) => Vote::No { position, reason },
@@ -110,86 +141,97 @@ impl RaftGroupState {
     #[inline(always)]
     pub(crate) fn resolve(
         &mut self,
-        attempt: Attempt,
-        position: Option<ApplyPosition>,
+        resolve: &ResolveCommand,
         decision: &Decision,
-        committed: Option<CommitTime>,
         out: &mut Outputs,
     ) -> Option<Ack> {
-        let ours = |at: &ApplyPosition| position.is_none_or(|position| position == *at);
-        let Some(id) = self.intents.find(attempt).filter(|&id| ours(&self.intents[id].position))
-        else {
-            return self.resolve_without_intent(attempt, position, decision);
+        let Decision::Commit(receipt) = decision else {
+            return self.resolve_otherwise(resolve, decision, out);
         };
-        if let Some(committed) = committed.filter(|_| position.is_some()) {
-            self.start_ttls_at(committed, id);
+        let has_voted = |it: &Intent| {
+            it.is_named_by(resolve) && matches!(it.state, IntentState::Voted(Vote::Yes { .. }))
+        };
+        let (id, mut intent) = match self.intents.take_if(resolve.attempt, has_voted) {
+            Some(taken) => taken,
+            None => match self.find_for(resolve, decision) {
+                Some(id) => (id, self.intents.take(id)),
+                None => return self.resolve_without_intent(resolve, decision),
+            },
+        };
+        self.start_ttls_at(resolve, &mut intent.ttl_start);
+        let sub_batch = &intent.sub_batch.open();
+        self.unlock(id, sub_batch.locks());
+        // No step is left, unless an old disk has lost some that home was told of.
+        while !self.apply_intent(&intent, sub_batch, out) {}
+        self.spares.results.clear();
+        if sub_batch.has_id() {
+            let receipt = receipt.clone().expect("the ID's partition is told the outcome");
+            self.finish_intent(&intent, &Ok(receipt));
         }
-        if !matches!(self.intents[id].pending_vote(), Some(Vote::Yes { .. }))
-            && !self.can_take(decision, id)
-        {
-            self.release(id);
-            return self.resolve_without_intent(attempt, position, decision);
-        }
-        match decision {
-            Decision::Commit(receipt) => {
-                let intent = &self.intents.remove(id);
-                let sub_batch = &intent.sub_batch.open();
-                self.unlock(id, sub_batch.locks());
-                // No step is left, unless an old disk has lost some that home was told of.
-                while !self.apply_intent(intent, sub_batch, out) {}
-                self.spares.results.clear();
-                if sub_batch.has_id() {
-                    let receipt = receipt.clone().expect("the ID's partition is told the outcome");
-                    self.finish_intent(intent, &Ok(receipt));
-                }
-                Some(Ack::Resolved)
-            }
-            Decision::AssignOffsets => self.assign_offsets(attempt, position, id, out),
-            Decision::RecordAbort(reason) => {
-                let intent = &self.release(id);
-                self.finish_intent(intent, &Err(reason.clone()));
-                Some(Ack::Resolved)
-            }
-            Decision::Abort => {
-                let intent = &self.release(id);
-                if self.has_begun_to_apply(intent) {
-                    // This happens only if home continued from a trusted disk that had lost
-                    // entries. A participant cannot check whether it did.
-                    rare!("a home had lost the record of a committed batch");
-                    self.report_tear(
-                        attempt,
-                        "we applied our part, and its home has lost the record",
-                    );
-                }
-                None
-            }
-        }
+        intent.discard();
+        Some(Ack::Resolved)
     }
 
-    /// Whether an intent with no pending vote for its batch can take the decision. If it is told of a
-    /// commit before it has been applied, an old disk has lost the entry at which it voted.
     #[inline(never)]
-    fn can_take(&mut self, decision: &Decision, id: IntentId) -> bool {
-        let is_queued = match self.intents[id].state {
-            IntentState::Queued if *decision != Decision::Abort => true,
-            IntentState::Voted(Vote::No { .. }) if decision.is_commit() => false,
-            _ => return true,
+    fn resolve_otherwise(
+        &mut self,
+        resolve: &ResolveCommand,
+        decision: &Decision,
+        out: &mut Outputs,
+    ) -> Option<Ack> {
+        let Some(id) = self.find_for(resolve, decision) else {
+            return self.resolve_without_intent(resolve, decision);
         };
+        if *decision == Decision::AssignOffsets {
+            return self.assign_offsets(resolve, id, out);
+        }
+        let intent = &self.release(id);
+        if let Decision::RecordAbort(reason) = decision {
+            self.finish_intent(intent, &Err(reason.clone()));
+            return Some(Ack::Resolved);
+        }
+        if self.has_begun_to_apply(intent) {
+            // This happens only if home continued from a trusted disk that had lost entries. A
+            // participant cannot check whether it did.
+            rare!("a home had lost the record of a committed batch");
+            self.report_tear(
+                resolve.attempt,
+                "we applied our part, and its home has lost the record",
+            );
+        }
+        None
+    }
+
+    /// The intent that is to take the decision. If one is told of a commit for which it has not voted, an
+    /// old disk has lost the entry at which it did.
+    #[inline(never)]
+    fn find_for(&mut self, resolve: &ResolveCommand, decision: &Decision) -> Option<IntentId> {
+        let id = self
+            .intents
+            .find(resolve.attempt)
+            .filter(|&id| self.intents[id].is_named_by(resolve))?;
         let why = "it committed at its home, and our log has lost its vote";
-        self.report_tear(self.intents.attempt(id), why);
-        if !is_queued {
+        match self.intents[id].state {
+            IntentState::Queued if *decision != Decision::Abort => {
+                self.report_tear(resolve.attempt, why);
+                self.release(id);
+                return None;
+            }
             // It has voted again, and now has only the request ID. That must still get the outcome, or
             // a retry would run again.
-            self.intents.set_state(id, IntentState::Applied(PartResults::default()));
+            IntentState::Voted(Vote::No { .. }) if decision.is_commit() => {
+                self.report_tear(resolve.attempt, why);
+                self.intents.set_state(id, IntentState::Applied(PartResults::default()));
+            }
+            _ => {}
         }
-        !is_queued
+        Some(id)
     }
 
     #[inline(never)]
     fn resolve_without_intent(
         &mut self,
-        attempt: Attempt,
-        position: Option<ApplyPosition>,
+        &ResolveCommand { attempt, position, .. }: &ResolveCommand,
         decision: &Decision,
     ) -> Option<Ack> {
         rare!("a resolve found its intent gone");
@@ -212,15 +254,17 @@ impl RaftGroupState {
     #[inline(never)]
     fn assign_offsets(
         &mut self,
-        attempt: Attempt,
-        position: Option<ApplyPosition>,
+        resolve: &ResolveCommand,
         id: IntentId,
         out: &mut Outputs,
     ) -> Option<Ack> {
-        let intent = &self.intents[id].clone();
+        let intent = &mut self.intents[id].clone();
+        self.start_ttls_at(resolve, &mut intent.ttl_start);
+        self.intents.get_mut(id).ttl_start = intent.ttl_start;
         let sub_batch = &intent.sub_batch.open();
         if !self.apply_intent(intent, sub_batch, out) {
-            let decision = Decision::AssignOffsets;
+            let (attempt, position, decision) =
+                (resolve.attempt, resolve.position, Decision::AssignOffsets);
             let again = RaftGroupCommand::Resolve { attempt, position, decision };
             out.push(ApplyOutput::Unfinished(again.into()));
             return None;
@@ -278,7 +322,20 @@ impl RaftGroupState {
     ) -> Option<Vote> {
         let (is_checked, begins_ttl, open) = (true, false, &sub_batch.open());
         let sub_batch = sub_batch.bytes();
-        self.prepare(&PrepareCommand { attempt, priority, is_checked, begins_ttl, sub_batch }, open)
+        let prepare = PrepareCommand { attempt, priority, is_checked, begins_ttl, sub_batch };
+        let prepared = self.prepare(&prepare, open);
+        self.vote_of(prepared)
+    }
+
+    pub(crate) fn resolve_now(
+        &mut self,
+        attempt: Attempt,
+        position: Option<ApplyPosition>,
+        decision: &Decision,
+    ) -> Option<Ack> {
+        let mut bytes = Vec::new();
+        ResolveCommand::write(attempt, position, decision, None, &mut bytes);
+        self.resolve(&ResolveCommand::read(&bytes).unwrap().0, decision, &mut Outputs::new())
     }
 }
 
@@ -313,7 +370,7 @@ mod tests {
         let priority = Priority { arrived: Timestamp(0), first: attempt };
         let vote = state.prepare_checked(attempt, priority, &sub_batch);
         assert!(matches!(vote, Some(Vote::No { .. })));
-        state.resolve(attempt, None, &Decision::Abort, None, &mut Outputs::new());
+        state.resolve_now(attempt, None, &Decision::Abort);
         assert!(!state.intents.has_locks());
     }
 
@@ -338,7 +395,7 @@ mod tests {
             let vote = state.prepare_checked(attempt, priority, &SubBatch::new(header, &parts));
             let Some(Vote::No { position, .. }) = vote else { panic!("{vote:?}") };
 
-            let mut resolve = |it| state.resolve(attempt, position, &it, None, &mut Outputs::new());
+            let mut resolve = |it| state.resolve_now(attempt, position, &it);
             if assigns_offsets {
                 assert!(matches!(resolve(Decision::AssignOffsets), Some(Ack::OffsetsAssigned(_))));
             }

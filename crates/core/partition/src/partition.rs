@@ -206,6 +206,7 @@ impl RaftGroupState {
     }
 
     /// Like [`Self::stored_duplicate`], for the ID of a command that is being applied.
+    #[inline(always)]
     pub(crate) fn judge_id(&mut self, id: &RequestIdPart) -> Option<Duplicate> {
         self.request_ids.note(id, self.time());
         self.stored_duplicate(id)
@@ -337,6 +338,7 @@ impl RaftGroupState {
         }
     }
 
+    #[inline(always)]
     pub(crate) fn next_position(&mut self) -> ApplyPosition {
         self.position.0 += 1;
         self.position
@@ -352,6 +354,7 @@ impl RaftGroupState {
     }
 
     /// The table's rows. It is created if the group has never had any.
+    #[inline]
     pub(crate) fn table_mut(&mut self, table: TableId) -> &mut Table {
         self.tables.entry(table).or_insert_with(|| Table::new(self.layout))
     }
@@ -360,6 +363,7 @@ impl RaftGroupState {
         self.next_offsets.get(&log).copied().unwrap_or_default()
     }
 
+    #[inline(always)]
     pub(crate) fn publish(&mut self, log: EventLogId, event: Event, out: &mut Outputs) -> Offset {
         let (offset, time) = self.take_offsets(log, 1);
         out.push(ApplyOutput::Published { log, offset, time, event });

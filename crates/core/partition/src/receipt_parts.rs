@@ -33,8 +33,15 @@ impl ReceiptParts {
         self.events.push((number, offset));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, results: &PartResults) {
+        if !results.is_empty() {
+            self.add_some(results);
+        }
+    }
+
+    #[inline(never)]
+    fn add_some(&mut self, results: &PartResults) {
         results.plain_writes().for_each(|(number, written)| self.add_write(number, written));
         for &(number, ref result) in results.others() {
             match result {
@@ -64,27 +71,40 @@ impl ReceiptParts {
     /// What postcard would make of the [`kore_model::FinalOutcome`] with that receipt.
     #[inline]
     pub fn pack(&mut self) -> &[u8] {
-        let out = &mut self.packed;
-        out.push(0);
-        varint::push(self.reads.len() as u64, out);
-        self.reads.iter().for_each(|(_, row)| crate::encode(row, out));
-        varint::push(self.writes.len() as u64, out);
+        // Two zeros stand for a commit with no reads. After any other start, `clear` frees the buffer.
+        let mut start = 2;
+        if !self.reads.is_empty() {
+            self.packed.clear();
+            crate::encode(&(0u8, values(&self.reads)), &mut self.packed);
+            start = self.packed.len();
+        }
+        let room = start + varint::BYTES_MAX * (3 + 3 * self.writes.len() + 2 * self.events.len());
+        if self.packed.len() < room {
+            self.packed.resize(room, 0);
+        }
+        let out = &mut varint::Writer { into: &mut self.packed, len: start };
+        out.number(self.writes.len() as u64);
         for (_, written) in &self.writes {
             match written {
                 WriteResult::Version(version) => {
-                    out.push(0);
-                    varint::push(version.0, out);
+                    out.number(0);
+                    out.number(version.0);
                 }
-                WriteResult::Added => out.push(2),
-                WriteResult::Counter { .. } => crate::encode(written, out),
+                WriteResult::Added => out.number(2),
+                WriteResult::Counter { .. } => {
+                    out.len += postcard::to_slice(written, &mut out.into[out.len..])
+                        .expect("there is room")
+                        .len()
+                }
             }
         }
-        varint::push(self.events.len() as u64, out);
+        out.number(self.events.len() as u64);
         for (_, EventOffset { partition, offset }) in &self.events {
-            varint::push(partition.0.into(), out);
-            varint::push(offset.0, out);
+            out.number(partition.0.into());
+            out.number(offset.0);
         }
-        out
+        let len = out.len;
+        &self.packed[..len]
     }
 
     /// Takes all that it has, for a batch whose receipt is not complete yet.
@@ -99,15 +119,19 @@ impl ReceiptParts {
         results
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn clear(&mut self) {
         let is_large = self.writes.len().max(self.events.len()) > RESULTS_MAX;
         if is_large || self.reads.capacity() > 0 {
-            *self = Self::default();
+            self.free();
         }
         self.writes.clear();
         self.events.clear();
-        self.packed.clear();
+    }
+
+    #[cold]
+    fn free(&mut self) {
+        *self = Self::default();
     }
 }
 
@@ -123,7 +147,11 @@ fn sort<T>(results: &mut [(u32, T)]) {
 
 #[inline(always)]
 fn values<T: Clone>(results: &[(u32, T)]) -> Vec<T> {
-    results.iter().map(|(_, value)| value.clone()).collect()
+    let mut values = Vec::with_capacity(results.len());
+    for (_, value) in results {
+        values.push(value.clone());
+    }
+    values
 }
 
 #[cfg(test)]

@@ -15,6 +15,8 @@ const SPARE_RECORDS: usize = 256;
 pub(crate) struct Records {
     /// They are in the order of their sessions. Some may be empty.
     rings: Vec<Ring>,
+    /// The key of each, apart from the rings so that a search reads little.
+    sessions: Vec<u128>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,11 +81,7 @@ impl Records {
 
     #[inline(always)]
     fn ring_of(&self, attempt: Attempt) -> Result<usize, usize> {
-        let session = Attempt { sequence: 0, ..attempt };
-        match self.rings.first() {
-            Some(ring) if ring.session == session => Ok(0),
-            _ => self.rings.binary_search_by_key(&session, |ring| ring.session),
-        }
+        self.sessions.binary_search(&key_of(attempt))
     }
 
     /// Also drops the empty rings of the sessions that the attempt's has ended.
@@ -92,9 +90,10 @@ impl Records {
         let has_ended =
             |it: Attempt| it.term != attempt.term || it.coordinator() == attempt.coordinator();
         self.rings.retain(|ring| !(ring.records.is_empty() && has_ended(ring.session)));
-        let at = self.ring_of(attempt).expect_err("it has no ring");
+        let at = self.rings.partition_point(|ring| key_of(ring.session) < key_of(attempt));
         let session = Attempt { sequence: 0, ..attempt };
         self.rings.insert(at, Ring { session, records: VecDeque::new() });
+        self.sessions = self.rings.iter().map(|ring| key_of(ring.session)).collect();
         at
     }
 }
@@ -111,6 +110,12 @@ impl Ring {
             _ => Err(self.records.len()),
         }
     }
+}
+
+/// It is in the order of the attempts' sessions.
+#[inline(always)]
+fn key_of(Attempt { home, term, session, .. }: Attempt) -> u128 {
+    u128::from(home.0) << 96 | u128::from(term.0) << 32 | u128::from(session.0)
 }
 
 impl Hash for Records {

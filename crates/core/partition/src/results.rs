@@ -2,6 +2,7 @@
 
 use kore_model::{EventOffset, Row, Version, WriteResult};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use zerocopy_derive::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::ApplyPosition;
@@ -13,8 +14,10 @@ pub struct PartResults {
     /// The position that the plain writes' versions follow, or 0 if they have none.
     base: ApplyPosition,
     plain: PlainWrites,
-    others: Vec<(u32, PartResult)>,
+    others: Option<Box<Others>>,
 }
+
+type Others = SmallVec<[(u32, PartResult); 2]>;
 
 /// The usual results of a vote, as a bit for each of the batch's first eight writes.
 #[derive(
@@ -52,36 +55,45 @@ impl PlainWrites {
     #[inline(always)]
     pub fn results(self, position: ApplyPosition) -> PartResults {
         let base = if self.versioned == 0 { ApplyPosition(0) } else { position };
-        PartResults { base, plain: self, others: Vec::new() }
+        PartResults { base, plain: self, others: None }
     }
 
     /// Each write's number and result.
     #[inline(always)]
     pub(crate) fn iter(self, position: ApplyPosition) -> impl Iterator<Item = (u32, WriteResult)> {
         let (mut left, mut version) = (self.versioned | self.added, position.0);
-        std::iter::from_fn(move || {
-            let number = std::num::NonZero::new(left)?.trailing_zeros();
-            left &= left.wrapping_sub(1);
-            if self.versioned >> number & 1 == 0 {
-                return Some((number, WriteResult::Added));
-            }
-            version = version.wrapping_add(1);
-            Some((number, WriteResult::Version(Version(version))))
-        })
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let number = std::num::NonZero::new(left)?.trailing_zeros();
+                left &= left.wrapping_sub(1);
+                if self.versioned >> number & 1 == 0 {
+                    return Some((number, WriteResult::Added));
+                }
+                version = version.wrapping_add(1);
+                Some((number, WriteResult::Version(Version(version))))
+            },
+        )
     }
 }
 
 impl PartResults {
+    pub const NONE: Self = Self {
+        base: ApplyPosition(0),
+        plain: PlainWrites { versioned: 0, added: 0 },
+        others: None,
+    };
+
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.plain == PlainWrites::default() && self.others.is_empty()
+        self.plain == PlainWrites::default() && self.others.is_none()
     }
 
     /// All the results of the intent at `position`, if they fit in that form.
     #[inline(always)]
     pub fn as_plain(&self, position: ApplyPosition) -> Option<PlainWrites> {
         let follows = self.base == position || self.plain.versioned == 0;
-        (follows && self.others.is_empty()).then_some(self.plain)
+        (follows && self.others.is_none()).then_some(self.plain)
     }
 
     #[inline]
@@ -92,27 +104,35 @@ impl PartResults {
         other.iter().for_each(|(number, result)| self.push(number, result));
     }
 
+    /// Drops them, with no call if they are plain.
+    #[inline(always)]
+    pub(crate) fn discard(self) {
+        if let Some(others) = self.others {
+            drop(others);
+        }
+    }
+
     /// The size of the values that were read.
-    #[inline]
+    #[inline(always)]
     pub fn read_bytes(&self) -> usize {
-        let bytes = self.others.iter().map(|(_, result)| match result {
+        let bytes = |(_, result): &(u32, PartResult)| match result {
             PartResult::Read(Some(row)) => row.value.len(),
             _ => 0,
-        });
-        bytes.sum()
+        };
+        self.others.as_ref().map_or(0, |others| others.iter().map(bytes).sum())
     }
 
     pub(crate) fn push(&mut self, number: u32, result: PartResult) {
         match result {
             PartResult::Write(written) => self.push_write(number, written),
-            _ => self.others.push((number, result)),
+            _ => self.push_other(number, result),
         }
     }
 
     #[inline(always)]
     pub(crate) fn push_write(&mut self, number: u32, written: WriteResult) {
         let PlainWrites { versioned, added } = &mut self.plain;
-        if number < u8::BITS && (*versioned | *added) >> number == 0 && self.others.is_empty() {
+        if number < u8::BITS && (*versioned | *added) >> number == 0 && self.others.is_none() {
             match written {
                 WriteResult::Added => return *added |= 1 << number,
                 WriteResult::Version(Version(version)) => {
@@ -127,21 +147,30 @@ impl PartResults {
                 WriteResult::Counter { .. } => {}
             }
         }
-        self.others.push((number, PartResult::Write(written)));
+        self.push_other(number, PartResult::Write(written));
+    }
+
+    #[inline(never)]
+    fn push_other(&mut self, number: u32, result: PartResult) {
+        self.others.get_or_insert_default().push((number, result));
     }
 
     #[inline(always)]
     pub(crate) fn writes(&self) -> impl Iterator<Item = WriteResult> {
-        let others = self.others.iter().filter_map(|(_, result)| match result {
+        let (mut plain, mut others) = (self.plain_writes(), self.others().iter());
+        let write = |(_, result): &(u32, PartResult)| match result {
             PartResult::Write(written) => Some(*written),
             _ => None,
-        });
-        self.plain_writes().map(|(_, written)| written).chain(others)
+        };
+        std::iter::from_fn(
+            #[inline(always)]
+            move || plain.next().map(|(_, written)| written).or_else(|| others.find_map(write)),
+        )
     }
 
     fn iter(&self) -> impl Iterator<Item = (u32, PartResult)> {
         let plain = self.plain_writes().map(|(number, it)| (number, PartResult::Write(it)));
-        plain.chain(self.others.iter().cloned())
+        plain.chain(self.others().iter().cloned())
     }
 
     #[inline(always)]
@@ -152,7 +181,7 @@ impl PartResults {
     /// The results that follow the plain writes.
     #[inline(always)]
     pub(crate) fn others(&self) -> &[(u32, PartResult)] {
-        &self.others
+        self.others.as_deref().map_or(&[], |others| others)
     }
 }
 

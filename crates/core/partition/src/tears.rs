@@ -42,6 +42,7 @@ impl TearDetector {
         }
     }
 
+    #[inline(always)]
     pub fn on_intent(&mut self, attempt: Attempt, position: ApplyPosition) {
         if self.intents.len() < self.intents_max && self.after.is_some() {
             self.intents.push((position, attempt.sequence));
@@ -72,7 +73,6 @@ mod tests {
     use kore_model::{RaftGroupId, Term, Timestamp};
 
     use super::*;
-    use crate::output::Outputs;
     use crate::{Decision, Priority, RaftGroupState, SessionId, SubBatch, Vote};
 
     fn attempt(sequence: u64) -> Attempt {
@@ -89,13 +89,7 @@ mod tests {
 
     /// Returns how many tears the Raft group has noticed so far.
     fn commit(state: &mut RaftGroupState, sequence: u64, position: ApplyPosition) -> usize {
-        state.resolve(
-            attempt(sequence),
-            Some(position),
-            &Decision::Commit(None),
-            None,
-            &mut Outputs::new(),
-        );
+        state.resolve_now(attempt(sequence), Some(position), &Decision::Commit(None));
         state.stats().torn_batches
     }
 

@@ -26,6 +26,14 @@ pub(crate) struct Timeline {
     skipped: SkippedTime,
 }
 
+/// What every batch needs to know of the [`TimeBasis`]. It holds only while an entry is applied.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BasisDigest {
+    /// See [`TimeBasis::set_ms`].
+    pub set_ms: i64,
+    is_inexact: bool,
+}
+
 impl Timeline {
     /// For a log with the rows of both. They must have had the same leaps.
     pub fn merge(self, other: Self) -> Self {
@@ -59,9 +67,11 @@ impl RaftGroupState {
         self.timeline.map(|timeline| timeline.basis)
     }
 
-    /// See [`TimeBasis::set_ms`].
-    pub(crate) fn set_ms(&self) -> i64 {
-        self.timeline.as_ref().map_or(0, |timeline| timeline.basis.set_ms())
+    /// Call this before an entry's first command, and after any that may change the basis.
+    pub(crate) fn digest_basis(&mut self) {
+        self.spares.basis = self.timeline.as_ref().map_or_else(BasisDigest::default, |it| {
+            BasisDigest { set_ms: it.basis.set_ms(), is_inexact: !it.basis.is_exact() }
+        });
     }
 
     /// The lifetimes that have begun. They are counted from the log's first [`Leap`] on.
@@ -81,10 +91,12 @@ impl RaftGroupState {
     }
 
     /// The latest time that the log has ever had.
+    #[inline]
     pub(crate) fn highest_time(&self) -> Timestamp {
         self.timeline.as_ref().map_or(self.time(), |it| it.set_back_from.max(self.time()))
     }
 
+    #[inline]
     pub(crate) fn note_start(&mut self) {
         if let (Some(starts), Some(timeline)) = (&mut self.starts, &self.timeline) {
             starts.note(&timeline.basis, self.time_bounds.earliest);
@@ -121,35 +133,45 @@ impl RaftGroupState {
     }
 
     /// The version for a put or a delete.
+    #[inline(always)]
     pub(crate) fn next_version(&mut self) -> Version {
         self.next_version_keeping(None)
     }
 
     /// The version for an add, which keeps its row's lifetime.
+    #[inline(always)]
     pub(crate) fn next_version_of_add(&mut self, key: KeyRef) -> Version {
         self.next_version_keeping(Some(key))
     }
 
+    #[inline(always)]
     fn next_version_keeping(&mut self, lifetime_of: Option<KeyRef>) -> Version {
-        let mut version = Version(self.next_position().0);
-        if let Some(basis) =
-            self.timeline.as_ref().map(|it| &it.basis).filter(|it| !it.is_exact()).copied()
-        {
-            let row = lifetime_of.and_then(|key| self.row(key));
-            let class = row.map(|row| basis.class_of(row.version)).unwrap_or_default();
-            // Any four positions have every class, once they are past those that the basis names.
-            for _ in 1..4 {
-                if basis.class_of(version) != class {
-                    version = Version(self.next_position().0);
-                }
+        let version = Version(self.next_position().0);
+        if self.spares.basis.is_inexact {
+            self.skip_to_class(version, lifetime_of)
+        } else {
+            version
+        }
+    }
+
+    #[cold]
+    fn skip_to_class(&mut self, mut version: Version, lifetime_of: Option<KeyRef>) -> Version {
+        let basis = self.time_basis().unwrap_or_default();
+        let row = lifetime_of.and_then(|key| self.row(key));
+        let class = row.map(|row| basis.class_of(row.version)).unwrap_or_default();
+        // Any four positions have every class, once they are past those that the basis names.
+        for _ in 1..4 {
+            if basis.class_of(version) != class {
+                version = Version(self.next_position().0);
             }
         }
         version
     }
 
     /// Whether a generated ID is past its window by most wall clocks, though not by the log's time.
+    #[inline]
     pub(crate) fn may_be_too_old(&self, id: &RequestIdPart) -> bool {
-        let doubt = self.timeline.as_ref().and_then(|it| it.basis.doubt);
+        let doubt = self.timeline.as_ref().and_then(|it| it.basis.doubt.as_ref());
         let (Some(doubt), IdLifetime::Generated { created }) = (doubt, id.lifetime) else {
             return false;
         };

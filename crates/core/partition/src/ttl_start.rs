@@ -15,12 +15,11 @@ use kore_time::Moves;
 use serde::{Deserialize, Serialize};
 
 use crate::intent::{Intent, IntentState};
-use crate::intent_ring::IntentId;
 use crate::table::Expiry;
 use crate::time::is_of_producers;
 use crate::{
     ApplyPosition, Attempt, BatchPart, ChangeRef, Decision, Kinds, Priority, RaftGroupCommand,
-    RaftGroupState, SubBatch, Vote,
+    RaftGroupState, ResolveCommand, SubBatch, Vote,
 };
 
 /// When home decided a batch. It is an elapsed time, which no setting of the clocks changes.
@@ -69,18 +68,22 @@ impl RaftGroupState {
     }
 
     /// The time of a Decide in the entry that is being applied.
+    #[inline]
     pub fn commit_time(&self) -> CommitTime {
-        CommitTime(self.time_bounds.latest.moved(-self.set_ms()))
+        CommitTime(self.time_bounds.latest.moved(-self.spares.basis.set_ms))
     }
 
-    /// Lets the intent's TTLs begin at the commit.
+    /// Lets an intent's TTLs begin at the commit.
     #[inline(always)]
-    pub(crate) fn start_ttls_at(&mut self, CommitTime(elapsed): CommitTime, id: IntentId) {
-        if self.intents[id].ttl_start.is_none() {
-            return;
-        }
-        let committed = elapsed.moved(self.set_ms()).min(self.time_bounds.latest);
-        if let Some(start) = &mut self.intents.get_mut(id).ttl_start {
+    pub(crate) fn start_ttls_at(
+        &self,
+        resolve: &ResolveCommand,
+        ttl_start: &mut Option<Timestamp>,
+    ) {
+        if let (Some(start), Some(CommitTime(elapsed)), Some(_)) =
+            (ttl_start, resolve.committed, resolve.position)
+        {
+            let committed = elapsed.moved(self.spares.basis.set_ms).min(self.time_bounds.latest);
             *start = committed.max(*start);
         }
     }

@@ -1,6 +1,6 @@
 //! LEB128 integers. One of up to eight bytes is converted as a whole word, with no loop.
 
-const BYTES_MAX: usize = 10;
+pub const BYTES_MAX: usize = 10;
 const MORE_BITS: u64 = 0x8080_8080_8080_8080;
 
 /// The length of the value's encoding.
@@ -35,6 +35,32 @@ pub fn push(value: u64, out: &mut Vec<u8>) {
         out.truncate(start + len);
     }
     if value < 0x80 { out.push(value as u8) } else { push_large(value, out) }
+}
+
+/// Writes into bytes that have room for all that is written.
+pub struct Writer<'a> {
+    pub into: &'a mut [u8],
+    /// How many of them it has written. It may overwrite later ones too.
+    pub len: usize,
+}
+
+impl Writer<'_> {
+    #[inline(always)]
+    pub fn number(&mut self, value: u64) {
+        if value < 0x80 {
+            self.into[self.len] = value as u8;
+            self.len = self.len.wrapping_add(1);
+        } else {
+            self.len = self.len.wrapping_add(put(value, &mut self.into[self.len..]));
+        }
+    }
+
+    #[inline(always)]
+    pub fn bytes(&mut self, bytes: &[u8]) {
+        self.number(bytes.len() as u64);
+        self.into[self.len..][..bytes.len()].copy_from_slice(bytes);
+        self.len = self.len.wrapping_add(bytes.len());
+    }
 }
 
 /// Writes an integer at the start of `into`, and returns its length. It may overwrite later bytes too.

@@ -273,7 +273,7 @@ impl<'a> SubBatchRef<'a> {
     /// The batch's request ID, if it falls on this Raft group.
     #[inline(always)]
     pub fn id(&self) -> Option<RequestIdPart> {
-        self.id.map(|id| id.decode().expect(VALID))
+        Some(self.id?.decode().expect(VALID))
     }
 
     /// The most that the whole batch may read.
@@ -344,10 +344,11 @@ impl<'a> SubBatchRef<'a> {
     }
 
     /// An owned sub-batch. It keeps the whole buffer alive, or is a copy if there is none.
+    #[inline(always)]
     pub fn to_shared(self) -> SubBatch {
         if self.buffer.is_empty() {
             return SubBatch(Bytes::copy_from_slice(self.bytes));
         }
-        SubBatch(self.buffer.slice_ref(self.bytes))
+        SubBatch(crate::slice_of(self.buffer, self.bytes))
     }
 }
