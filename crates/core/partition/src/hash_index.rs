@@ -6,7 +6,7 @@
 //!
 //! See `journal/lean-state-machine.md`.
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::num::NonZeroU32;
 
 use hashbrown::DefaultHashBuilder;
@@ -35,15 +35,15 @@ pub(crate) struct HashIndex<T> {
 
 /// An array with linear probing. It always has a free slot, which ends every search.
 #[derive(Clone, Debug)]
-pub(crate) struct ProbeTable<T> {
+struct ProbeTable<T> {
     slots: Box<[Option<(KeyHash, T)>]>,
     len: usize,
 }
 
 impl KeyHash {
-    #[inline]
-    pub fn new(hasher: &DefaultHashBuilder, key: impl Hash) -> Self {
-        Self(NonZeroU32::new(hasher.hash_one(key) as u32).unwrap_or(NonZeroU32::MIN))
+    #[inline(always)]
+    fn of(hash: u64) -> Self {
+        Self(NonZeroU32::new(hash as u32).unwrap_or(NonZeroU32::MIN))
     }
 }
 
@@ -66,7 +66,15 @@ impl<T: Copy> HashIndex<T> {
 
     #[inline]
     pub fn hash(&self, key: impl Hash) -> KeyHash {
-        KeyHash::new(&self.hasher, key)
+        KeyHash::of(self.hasher.hash_one(key))
+    }
+
+    /// Like [`Self::hash`], but it does not hash the length apart.
+    #[inline(always)]
+    pub fn hash_bytes(&self, key: &[u8]) -> KeyHash {
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(key);
+        KeyHash::of(hasher.finish())
     }
 
     pub fn values(&self) -> impl Iterator<Item = T> {
@@ -78,10 +86,29 @@ impl<T: Copy> HashIndex<T> {
         self.parts[self.part_of(hash)].prefetch(hash);
     }
 
-    #[inline]
-    pub fn find(&self, hash: KeyHash, is_match: impl FnMut(T) -> bool) -> Option<T> {
+    #[inline(always)]
+    pub fn find(&self, hash: KeyHash, mut is_match: impl FnMut(T) -> bool) -> Option<T> {
+        self.find_map(
+            hash,
+            #[inline(always)]
+            |value| is_match(value).then_some(value),
+        )
+    }
+
+    /// Shows `check` the values with this hash, until it returns something.
+    #[inline(always)]
+    pub fn find_map<R>(&self, hash: KeyHash, mut check: impl FnMut(T) -> Option<R>) -> Option<R> {
         let part = &self.parts[self.part_of(hash)];
-        part.get(part.search(hash, is_match))
+        let mut slot = part.home(hash);
+        loop {
+            let (other, value) = part.slots[slot]?;
+            if other == hash
+                && let Some(found) = check(value)
+            {
+                return Some(found);
+            }
+            slot = part.after(slot);
+        }
     }
 
     #[inline]
@@ -91,6 +118,7 @@ impl<T: Copy> HashIndex<T> {
     }
 
     /// Adds the value of a key that has none.
+    #[inline]
     pub fn insert(&mut self, hash: KeyHash, value: T) {
         self.part_mut(hash).insert(hash, value);
         self.len += 1;
@@ -147,7 +175,8 @@ impl<T: Copy> ProbeTable<T> {
 
     #[inline]
     fn after(&self, slot: usize) -> usize {
-        if slot + 1 == self.slots.len() { 0 } else { slot + 1 }
+        let next = slot.wrapping_add(1);
+        if next == self.slots.len() { 0 } else { next }
     }
 
     /// The slot of the matching entry, or else the free one that it would take.
@@ -158,11 +187,6 @@ impl<T: Copy> ProbeTable<T> {
             slot = self.after(slot);
         }
         slot
-    }
-
-    #[inline]
-    pub fn get(&self, slot: usize) -> Option<T> {
-        self.slots[slot].map(|(_, value)| value)
     }
 
     /// Prefetches the slots that most searches read.
@@ -181,7 +205,7 @@ impl<T: Copy> ProbeTable<T> {
     pub fn fill(&mut self, slot: usize, hash: KeyHash, value: T) {
         self.slots[slot] = Some((hash, value));
         self.len += 1;
-        if self.len * 10 > self.slots.len() * 7 {
+        if self.len.wrapping_mul(10) > self.slots.len().wrapping_mul(7) {
             self.resize();
         }
     }

@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use bytes::Bytes;
 
 use crate::hash_index::KeyHash;
-use crate::sub_batch::{Op, SubBatchRef};
+use crate::sub_batch::{Kinds, SubBatchRef};
 use crate::table::Table;
 use crate::{BatchCommand, KeyRef, RaftGroupState, RowKey};
 
@@ -61,11 +61,17 @@ impl RaftGroupState {
         if let Some(id) = &sub_batch.id() {
             self.request_ids.prefetch(id);
         }
-        let mut keys = sub_batch.ops().take_while(|op| op.is_on_row()).map(Op::key);
-        keys.try_for_each(|key| self.prefetch_row_index(key, rows));
+        if sub_batch.kinds() == Kinds::EVENT {
+            return;
+        }
+        for op in sub_batch.ops() {
+            if !op.is_on_row() || self.prefetch_row_index(op.key(), rows).is_none() {
+                break;
+            }
+        }
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn prefetch_row_index<'a>(&'a self, key: KeyRef, rows: &mut Rows<'a>) -> Option<()> {
         let table = self.tables.get(&key.table)?;
         rows.try_push((table, table.prefetch_index(key.bytes))).ok()

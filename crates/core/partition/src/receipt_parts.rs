@@ -82,7 +82,7 @@ impl ReceiptParts {
         if self.packed.len() < room {
             self.packed.resize(room, 0);
         }
-        let out = &mut varint::Writer { into: &mut self.packed, len: start };
+        let out = &mut varint::Writer(&mut self.packed[start..]);
         out.number(self.writes.len() as u64);
         for (_, written) in &self.writes {
             match written {
@@ -92,9 +92,8 @@ impl ReceiptParts {
                 }
                 WriteResult::Added => out.number(2),
                 WriteResult::Counter { .. } => {
-                    out.len += postcard::to_slice(written, &mut out.into[out.len..])
-                        .expect("there is room")
-                        .len()
+                    let len = postcard::to_slice(written, out.0).expect("there is room").len();
+                    out.skip(len);
                 }
             }
         }
@@ -103,8 +102,8 @@ impl ReceiptParts {
             out.number(partition.0.into());
             out.number(offset.0);
         }
-        let len = out.len;
-        &self.packed[..len]
+        let left = out.0.len();
+        &self.packed[..self.packed.len() - left]
     }
 
     /// Takes all that it has, for a batch whose receipt is not complete yet.

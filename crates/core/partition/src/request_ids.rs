@@ -152,6 +152,14 @@ impl StoredOutcome {
     }
 }
 
+impl TimeBucket {
+    #[inline(always)]
+    fn find(&self, digest: &Digest) -> Option<&StoredOutcome> {
+        let outcome = |at| Some(&self.outcomes[at as usize]).filter(|it| it.digest == *digest);
+        self.index.find_map(self.index.hash(u128::from_ne_bytes(*digest)), outcome)
+    }
+}
+
 impl BucketKey {
     fn after(time: Timestamp) -> Self {
         Self(Timestamp((time.0 - time.0 % BUCKET_MILLIS).saturating_add(BUCKET_MILLIS)))
@@ -306,7 +314,6 @@ impl RequestIds {
 
     /// `outcome` is [packed](pack).
     pub fn remember(&mut self, id: &RequestIdPart, outcome: &[u8], time_bounds: TimeBounds) {
-        assert!(self.find(id).is_none(), "a request ID gets one outcome");
         let (key, until, is_chosen) = match id.lifetime {
             IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
                 (BucketKey::after(created + self.window), time_bounds.latest + self.window, false)
@@ -323,6 +330,7 @@ impl RequestIds {
                 (BucketKey::after(began + keep), time_bounds.latest, true)
             }
         };
+        assert!(self.find(id).is_none(), "a request ID gets one outcome");
         let outcome = PackedOutcome::from_slice(outcome);
         let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, outcome };
         let bucket = self.insert(key, until, is_chosen, stored);
@@ -501,20 +509,16 @@ impl RequestIds {
         }
     }
 
+    #[inline(always)]
     fn find(&self, id: &RequestIdPart) -> Option<&StoredOutcome> {
-        let key = match id.lifetime {
+        match id.lifetime {
             IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
-                BucketKey::after(created + self.window)
+                self.buckets.get(&BucketKey::after(created + self.window))?.find(&id.digest)
             }
             IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } | IdLifetime::FirstSent { .. } => {
-                return self.place_of_chosen(id.digest).map(|place| self.outcome_at(place));
+                self.place_of_chosen(id.digest).map(|place| self.outcome_at(place))
             }
-        };
-        let TimeBucket { outcomes, index, .. } = self.buckets.get(&key)?;
-        let is_match = |at| outcomes[at as usize].digest == id.digest;
-        index
-            .find(index.hash(u128::from_ne_bytes(id.digest)), is_match)
-            .map(|at| &outcomes[at as usize])
+        }
     }
 
     fn place_of_chosen(&self, digest: Digest) -> Option<OutcomePlace> {
@@ -526,6 +530,7 @@ impl RequestIds {
         &self.buckets[&key].outcomes[at as usize]
     }
 
+    #[inline(always)]
     fn insert(
         &mut self,
         key: BucketKey,
@@ -560,6 +565,7 @@ impl RequestIds {
     }
 
     /// Sizes the new bucket by the one before, so that it seldom has to grow.
+    #[cold]
     fn create_bucket(&mut self, key: BucketKey) {
         let before = BucketKey(Timestamp(key.0.0.saturating_sub(BUCKET_MILLIS)));
         let expected = self.buckets.get(&before).map_or(0, |it| it.outcomes.len() * 9 / 8);

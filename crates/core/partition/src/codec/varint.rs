@@ -7,7 +7,7 @@ const MORE_BITS: u64 = 0x8080_8080_8080_8080;
 #[inline(always)]
 pub fn len(value: u64) -> usize {
     // For up to 64 bits, to multiply by 9/64 is to divide by 7.
-    ((value | 1).ilog2() * 9 + 73) as usize / 64
+    (value | 1).ilog2().wrapping_mul(9).wrapping_add(73) as usize / 64
 }
 
 /// Takes an integer, with no more bytes than `bits` need, from the start of the bytes.
@@ -20,6 +20,18 @@ pub fn take(bytes: &mut &[u8], bits: u32) -> Option<u64> {
     let (value, len) = decode(bytes);
     *bytes = bytes.get(len..).filter(|_| len <= bits.div_ceil(7) as usize)?;
     Some(value)
+}
+
+/// Like [`take`], for bytes that this process has written. It makes no call unless they end soon.
+#[inline(always)]
+pub fn take_own(bytes: &mut &[u8]) -> u64 {
+    let (value, len) = match **bytes {
+        [small @ ..0x80, ..] => (small.into(), 1),
+        [low, high @ ..0x80, ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, 2),
+        _ => decode_inline(bytes),
+    };
+    *bytes = &bytes[len..];
+    value
 }
 
 #[inline(always)]
@@ -37,29 +49,38 @@ pub fn push(value: u64, out: &mut Vec<u8>) {
     if value < 0x80 { out.push(value as u8) } else { push_large(value, out) }
 }
 
-/// Writes into bytes that have room for all that is written.
-pub struct Writer<'a> {
-    pub into: &'a mut [u8],
-    /// How many of them it has written. It may overwrite later ones too.
-    pub len: usize,
-}
+/// The room that is left for what is to be written. A write may overwrite some that follows it too.
+pub struct Writer<'a>(pub &'a mut [u8]);
 
 impl Writer<'_> {
     #[inline(always)]
     pub fn number(&mut self, value: u64) {
-        if value < 0x80 {
-            self.into[self.len] = value as u8;
-            self.len = self.len.wrapping_add(1);
-        } else {
-            self.len = self.len.wrapping_add(put(value, &mut self.into[self.len..]));
-        }
+        let len = match (value, &mut *self.0) {
+            (..0x80, [only, ..]) => {
+                *only = value as u8;
+                1
+            }
+            (..0x4000, [low, high, ..]) => {
+                (*low, *high) = (value as u8 | 0x80, (value >> 7) as u8);
+                2
+            }
+            (_, into) => put(value, into),
+        };
+        self.skip(len);
     }
 
+    /// Writes their length first.
     #[inline(always)]
     pub fn bytes(&mut self, bytes: &[u8]) {
         self.number(bytes.len() as u64);
-        self.into[self.len..][..bytes.len()].copy_from_slice(bytes);
-        self.len = self.len.wrapping_add(bytes.len());
+        self.skip(bytes.len()).copy_from_slice(bytes);
+    }
+
+    #[inline(always)]
+    pub fn skip(&mut self, len: usize) -> &mut [u8] {
+        let skipped;
+        (skipped, self.0) = std::mem::take(&mut self.0).split_at_mut(len);
+        skipped
     }
 }
 
@@ -73,7 +94,7 @@ pub fn put(value: u64, into: &mut [u8]) -> usize {
     let halves = value & 0x0fff_ffff | (value << 4) & 0x0fff_ffff_0000_0000;
     let quarters = halves & 0x0000_3fff_0000_3fff | (halves << 2) & 0x3fff_0000_3fff_0000;
     let bytes = quarters & 0x007f_007f_007f_007f | (quarters << 1) & 0x7f00_7f00_7f00_7f00;
-    *word = (bytes | MORE_BITS >> 8 >> (64 - 8 * len)).to_le_bytes();
+    *word = (bytes | MORE_BITS >> 8 >> 64_usize.wrapping_sub(len.wrapping_mul(8))).to_le_bytes();
     len
 }
 
@@ -85,6 +106,11 @@ fn put_bytewise(value: u64, into: &mut [u8]) -> usize {
 /// The integer and its length. If it is malformed, the length is more than any slice has.
 #[inline(never)]
 fn decode(bytes: &[u8]) -> (u64, usize) {
+    decode_inline(bytes)
+}
+
+#[inline(always)]
+fn decode_inline(bytes: &[u8]) -> (u64, usize) {
     let word = bytes.first_chunk().map_or(MORE_BITS, |word| u64::from_le_bytes(*word));
     let ends = !word & MORE_BITS;
     if ends == 0 {

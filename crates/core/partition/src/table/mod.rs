@@ -98,8 +98,9 @@ impl Table {
         self.store.bytes()
     }
 
+    #[inline(always)]
     pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
-        self.find(key).map(|(_, slot_id)| self.store.get(slot_id))
+        self.locate(self.index.hash_bytes(key), key).map(|(_, row, _)| row)
     }
 
     pub fn read(&self, key: &[u8]) -> Option<Row> {
@@ -107,9 +108,9 @@ impl Table {
     }
 
     /// The first of the three steps that [prefetch](crate::prefetch) a row.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_index(&self, key: &[u8]) -> KeyHash {
-        let hash = self.index.hash(key);
+        let hash = self.index.hash_bytes(key);
         self.index.prefetch(hash);
         hash
     }
@@ -119,7 +120,7 @@ impl Table {
     pub fn prefetch_rows<'a>(rows: impl Iterator<Item = (&'a Self, KeyHash)>) {
         let mut slots = ArrayVec::<_, LOOKUPS_MAX>::new();
         for (Self { index, store, .. }, hash) in rows {
-            if let Some(slot_id) = index.find(hash, |_| true) {
+            if let Some(slot_id) = index.find_map(hash, Some) {
                 store.prefetch_page(slot_id);
                 _ = slots.try_push((store, slot_id));
             }
@@ -129,7 +130,7 @@ impl Table {
 
     /// The key's row, and its share of [`Self::bytes`].
     pub fn get_with_size(&self, key: &[u8]) -> Option<(RowRef<'_>, usize)> {
-        self.find(key).map(|(_, slot_id)| (self.store.get(slot_id), self.store.size(slot_id)))
+        self.locate(self.index.hash_bytes(key), key).map(|(_, row, size)| (row, size))
     }
 
     /// Does up to about `steps_max` steps of building an ordered index of the keys with the prefix,
@@ -243,7 +244,7 @@ impl Table {
             let old = self.store.get(*slot_id);
             let (key, value) = (old.key.to_vec(), &old.value.to_vec());
             let row = RowRef { key: &key, version: *version, expires: Some(*expires), value };
-            *slot_id = self.store.replace(*slot_id, row);
+            (*slot_id, _) = self.store.replace(*slot_id, row);
             if let Some(order) = &mut self.order {
                 order.insert(&key);
             }
@@ -294,12 +295,26 @@ impl Table {
             .chain(self.store.dirty_rows().map(TableDelta::Row))
     }
 
+    /// The slot of the key's row, the row and its size.
+    #[inline(always)]
+    fn locate(&self, hash: KeyHash, key: &[u8]) -> Option<(SlotId, RowRef<'_>, usize)> {
+        self.index.find_map(
+            hash,
+            #[inline(always)]
+            |slot_id| {
+                let (row, size) = self.store.get_if(slot_id, key)?;
+                Some((slot_id, row, size))
+            },
+        )
+    }
+
     #[inline]
     fn find(&self, key: &[u8]) -> Option<IndexEntry> {
-        let hash = self.index.hash(key);
+        let hash = self.index.hash_bytes(key);
         self.index.find(hash, |it| self.store.key(it) == key).map(|slot_id| (hash, slot_id))
     }
 
+    #[cold]
     fn save_old_row(&mut self, key: &[u8]) {
         if let Some(mut old) = self.old_rows.take() {
             old.save(key, self.layout, self.get_with_size(key));
@@ -308,24 +323,28 @@ impl Table {
     }
 
     fn insert(&mut self, row: RowRef) -> SlotId {
-        self.save_old_row(row.key);
-        let (hash, mut size_before) = (self.index.hash(row.key), None);
-        let slot_id = match self.index.find_mut(hash, |it| self.store.key(it) == row.key) {
-            Some(slot_id) => {
-                if let Some(expiry) = self.store.get(*slot_id).expiry() {
+        if self.old_rows.is_some() {
+            self.save_old_row(row.key);
+        }
+        let (hash, mut size_before) = (self.index.hash_bytes(row.key), None);
+        let (slot_id, size) = match self.locate(hash, row.key) {
+            Some((old_id, old, old_size)) => {
+                if let Some(expiry) = old.expiry() {
                     self.expiries.remove(expiry);
                 }
-                size_before = Some(self.store.size(*slot_id));
-                *slot_id = self.store.replace(*slot_id, row);
-                *slot_id
+                size_before = Some(old_size);
+                let (slot_id, size) = self.store.replace(old_id, row);
+                if slot_id != old_id {
+                    *self.index.find_mut(hash, |it| it == old_id).expect("it was found") = slot_id;
+                }
+                (slot_id, Some(size))
             }
             None => {
-                let slot_id = self.store.insert(row);
+                let (slot_id, size) = self.store.insert(row);
                 self.index.insert(hash, slot_id);
-                slot_id
+                (slot_id, Some(size))
             }
         };
-        let size = Some(self.store.size(slot_id));
         if size != size_before || row.expires.is_some() {
             let rank = self.layout.rank_of_stored_key(row.key);
             self.sizes.note_change(rank, size_before, size);
@@ -376,7 +395,7 @@ impl Table {
             return;
         }
         self.store.compact(|key, from, to| {
-            let slot_id = self.index.find_mut(self.index.hash(key), |it| it == from);
+            let slot_id = self.index.find_mut(self.index.hash_bytes(key), |it| it == from);
             *slot_id.expect("the moved row is in the index") = to;
             if let Some(order) = &mut self.order {
                 order.insert(key);

@@ -41,6 +41,7 @@ enum Slots {
 
 impl SlotSize {
     /// Slots are multiples of 8 bytes up to 2 KiB, and of 16 above that.
+    #[inline(always)]
     pub fn of(packed_len: usize) -> Self {
         Self(match packed_len {
             ..=2048 => Some(packed_len.next_multiple_of(8) as u16),
@@ -94,7 +95,8 @@ impl Page {
     pub fn slot(&self, slot: usize) -> &[u8] {
         match &self.slots {
             Slots::Small { slot_bytes, bytes } => {
-                &bytes[slot * usize::from(*slot_bytes)..][..usize::from(*slot_bytes)]
+                let size = usize::from(*slot_bytes);
+                &bytes[slot.wrapping_mul(size)..][..size]
             }
             Slots::Large(rows) => &rows[slot],
         }
@@ -125,33 +127,30 @@ impl Page {
         Row { value, version, expires }
     }
 
-    pub fn write(&mut self, slot: usize, row: RowRef) {
-        let slots = self.slot_size().slots() as usize;
-        match &mut self.slots {
+    /// Returns the size of the slot.
+    #[inline(always)]
+    pub fn write(&mut self, slot: usize, row: RowRef) -> usize {
+        self.used |= 1 << slot;
+        let into = match &mut self.slots {
             Slots::Small { slot_bytes, bytes } => {
                 let size = usize::from(*slot_bytes);
-                if bytes.len() == slot * size {
-                    bytes.reserve_exact(
-                        (slot + 1).next_power_of_two().min(slots) * size - bytes.len(),
-                    );
-                    bytes.resize(bytes.len() + size, 0);
+                let start = slot.wrapping_mul(size);
+                if bytes.len() == start {
+                    add_slot(bytes, *slot_bytes, slot);
                 }
-                row.pack(&mut bytes[slot * size..][..size]);
+                &mut bytes[start..][..size]
             }
-            Slots::Large(rows) => {
-                let mut packed = vec![0; row.packed_len()];
-                row.pack(&mut packed);
-                *grown_to(rows, slot) = packed.into();
-            }
-        }
-        self.used |= 1 << slot;
+            Slots::Large(rows) => return write_large(grown_to(rows, slot), row),
+        };
+        row.pack(into);
+        into.len()
     }
 
     /// Moves a row here from another page with the same slot size, with its dirty and saved bits.
     pub fn move_from(&mut self, slot: usize, other: &Self, from: usize) {
         match (&mut self.slots, &other.slots) {
             (Slots::Large(ours), Slots::Large(rows)) => *grown_to(ours, slot) = rows[from].clone(),
-            _ => self.write(slot, RowRef::unpack(other.slot(from))),
+            _ => _ = self.write(slot, RowRef::unpack(other.slot(from))),
         }
         self.used |= 1 << slot;
         self.dirty |= (other.dirty >> from & 1) << slot;
@@ -181,6 +180,24 @@ impl Page {
             *mask &= !(1 << slot);
         }
     }
+}
+
+#[inline(never)]
+fn add_slot(bytes: &mut Vec<u8>, slot_bytes: u16, slot: usize) {
+    let size = usize::from(slot_bytes);
+    if bytes.capacity() < bytes.len() + size {
+        let slots = SlotSize(Some(slot_bytes)).slots() as usize;
+        bytes.reserve_exact((slot + 1).next_power_of_two().min(slots) * size - bytes.len());
+    }
+    bytes.resize(bytes.len() + size, 0);
+}
+
+#[inline(never)]
+fn write_large(slot: &mut Bytes, row: RowRef) -> usize {
+    let mut packed = vec![0; row.packed_len()];
+    row.pack(&mut packed);
+    *slot = packed.into();
+    slot.len()
 }
 
 fn grown_to(rows: &mut Vec<Bytes>, slot: usize) -> &mut Bytes {

@@ -6,7 +6,7 @@ use kore_model::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use super::expiries::Expiry;
-use crate::codec::{Reader, varint};
+use crate::codec::varint;
 
 /// A borrowed row. The value is encoded last, so that finding a row and checking its version touch
 /// only its first bytes.
@@ -24,37 +24,59 @@ impl<'a> RowRef<'a> {
     /// Decodes the row at the start of `bytes`, and ignores any padding.
     #[inline(always)]
     pub(super) fn unpack(bytes: &'a [u8]) -> Self {
-        Reader(bytes).read().expect("a row was packed here")
+        let (key, rest) = split_field(bytes);
+        Self::unpack_after(key, rest)
     }
 
-    #[inline]
+    /// The same, if the row has this key.
+    #[inline(always)]
+    pub(super) fn unpack_if(bytes: &'a [u8], wanted: &[u8]) -> Option<Self> {
+        let (key, rest) = split_field(bytes);
+        if key == wanted { Some(Self::unpack_after(key, rest)) } else { None }
+    }
+
+    #[inline(always)]
     pub(super) fn unpack_key(bytes: &'a [u8]) -> &'a [u8] {
-        Reader(bytes).read().expect("a row was packed here")
+        split_field(bytes).0
     }
 
+    #[inline(always)]
+    fn unpack_after(key: &'a [u8], mut rest: &'a [u8]) -> Self {
+        let (version, mut expires) = (Version(varint::take_own(&mut rest)), None);
+        if rest.split_off_first() == Some(&1) {
+            expires = Some(Timestamp(varint::take_own(&mut rest)));
+        }
+        Self { key, version, expires, value: split_field(rest).0 }
+    }
+
+    #[inline(always)]
     pub(super) fn packed_len(&self) -> usize {
         let with_len = |bytes: &[u8]| varint::len(bytes.len() as u64) + bytes.len();
         let expires = 1 + self.expires.map_or(0, |it| varint::len(it.0));
         with_len(self.key) + varint::len(self.version.0) + expires + with_len(self.value)
     }
 
+    #[inline(always)]
     pub(super) fn pack(&self, into: &mut [u8]) {
-        #[inline(always)]
-        fn number(value: u64, into: &mut [u8]) -> &mut [u8] {
-            into[0] = value as u8;
-            let len = if value < 0x80 { 1 } else { varint::put(value, into) };
-            &mut into[len..]
-        }
-        let (key, rest) = number(self.key.len() as u64, into).split_at_mut(self.key.len());
-        key.copy_from_slice(self.key);
-        let mut rest = number(self.expires.is_some().into(), number(self.version.0, rest));
+        let out = &mut varint::Writer(into);
+        out.bytes(self.key);
+        out.number(self.version.0);
+        out.number(self.expires.is_some().into());
         if let Some(expires) = self.expires {
-            rest = number(expires.0, rest);
+            out.number(expires.0);
         }
-        number(self.value.len() as u64, rest)[..self.value.len()].copy_from_slice(self.value);
+        out.bytes(self.value);
     }
 
+    #[inline(always)]
     pub fn expiry(&self) -> Option<Expiry> {
         Some((self.expires?, self.version))
     }
+}
+
+/// The bytes that follow their length, and what follows those.
+#[inline(always)]
+fn split_field(mut bytes: &[u8]) -> (&[u8], &[u8]) {
+    let len = varint::take_own(&mut bytes);
+    bytes.split_at(len as usize)
 }

@@ -64,10 +64,12 @@ impl SizeClass {
     }
 
     /// Takes the first free slot, and returns its page and its number there.
+    #[inline(always)]
     fn take_free_slot(&mut self, pages: &Slab<Page>) -> (usize, usize) {
         let number = self.partial_pages[0] as usize;
-        let used = pages[number].used;
-        if pages[number].has_one_free_slot() {
+        let page = &pages[number];
+        let used = page.used;
+        if page.has_one_free_slot() {
             self.partial_pages.pop_front();
         }
         self.free_slots -= 1;
@@ -83,6 +85,14 @@ impl RowStore {
     /// How many rows have changed since they were last saved.
     pub fn dirty(&self) -> usize {
         self.dirty
+    }
+
+    /// The row and its size, if it has this key.
+    #[inline(always)]
+    pub fn get_if(&self, slot_id: SlotId, key: &[u8]) -> Option<(RowRef<'_>, usize)> {
+        let (page, slot) = slot_id.split();
+        let bytes = self.pages[page].slot(slot);
+        Some((RowRef::unpack_if(bytes, key)?, bytes.len()))
     }
 
     #[inline]
@@ -109,7 +119,7 @@ impl RowStore {
         crate::prefetch::prefetch_bytes(self.pages[page].slot(slot).as_ptr(), 48);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn key(&self, slot_id: SlotId) -> &[u8] {
         let (page, slot) = slot_id.split();
         RowRef::unpack_key(self.pages[page].slot(slot))
@@ -138,8 +148,15 @@ impl RowStore {
         self.pages.capacity()
     }
 
-    pub fn insert(&mut self, row: RowRef) -> SlotId {
-        let slot_size = SlotSize::of(row.packed_len());
+    /// Returns the row's slot and its size.
+    #[inline(always)]
+    pub fn insert(&mut self, row: RowRef) -> (SlotId, usize) {
+        let (page, slot) = self.take_slot(SlotSize::of(row.packed_len()));
+        (SlotId::new(page, slot), self.write(page, slot, row))
+    }
+
+    #[inline(never)]
+    fn take_slot(&mut self, slot_size: SlotSize) -> (usize, usize) {
         let class = self.classes.entry(slot_size).or_default();
         if class.free_slots == 0 {
             class
@@ -152,21 +169,26 @@ impl RowStore {
         if let Some(&next) = class.partial_pages.front() {
             self.pages[next as usize].prefetch_free_slot();
         }
-        self.write(page, slot, row);
-        SlotId::new(page, slot)
+        (page, slot)
     }
 
     /// Overwrites the row that has the same key. The row moves if its size class changes.
-    pub fn replace(&mut self, old: SlotId, row: RowRef) -> SlotId {
+    #[inline(always)]
+    pub fn replace(&mut self, old: SlotId, row: RowRef) -> (SlotId, usize) {
         let (page, slot) = old.split();
         if self.pages[page].slot_size() == SlotSize::of(row.packed_len()) {
             self.bytes -= self.pages[page].slot(slot).len();
-            self.write(page, slot, row);
-            return old;
+            return (old, self.write(page, slot, row));
         }
+        let slot_id = self.relocate(old, row);
+        (slot_id, self.size(slot_id))
+    }
+
+    #[inline(never)]
+    fn relocate(&mut self, old: SlotId, row: RowRef) -> SlotId {
         let saved = self.is_saved(old);
         self.remove(old);
-        let slot_id = self.insert(row);
+        let (slot_id, _) = self.insert(row);
         let (page, slot) = slot_id.split();
         self.pages[page].saved |= u64::from(saved) << slot;
         slot_id
@@ -280,12 +302,14 @@ impl RowStore {
         None
     }
 
-    fn write(&mut self, page: usize, slot: usize, row: RowRef) {
+    #[inline(never)]
+    fn write(&mut self, page: usize, slot: usize, row: RowRef) -> usize {
         let page = &mut self.pages[page];
-        page.write(slot, row);
-        self.bytes += page.slot(slot).len();
         self.dirty += (!page.dirty >> slot & 1) as usize;
         page.dirty |= 1 << slot;
+        let size = page.write(slot, row);
+        self.bytes += size;
+        size
     }
 }
 
