@@ -25,8 +25,11 @@ impl PendingChanges {
         self.0.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn put(&mut self, table: TableId, row: RowRef) {
+        if table.change_stream().is_none() {
+            return;
+        }
         self.note(KeyRef { table, bytes: row.key }, row.version, || ChangeKind::Put {
             value: Bytes::copy_from_slice(row.value),
             expires: row.expires,

@@ -2,12 +2,11 @@
 //!
 //! The ring is linked through numbered slots. So an intent that lingers keeps only its own slot, a new one
 //! takes the slot that was freed last, which is in the cache, and the oldest is always at hand.
+//! The same links chain the intents whose attempts share a bucket, which takes a quarter of the instructions of a map.
 //! The slots' numbers differ between replicas, and must never affect state or output.
 
-use std::hash::{BuildHasher, Hash, Hasher};
+use std::hash::{Hash, Hasher};
 use std::ops::Index;
-
-use hashbrown::{DefaultHashBuilder, HashTable};
 
 use crate::intent::{Intent, IntentState};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
@@ -16,7 +15,7 @@ use crate::{ApplyPosition, Attempt, KeyRef, Vote};
 
 /// The ring never shrinks below this, so that it does not with every round of batches.
 const SPARE_SLOTS: usize = 256;
-/// The link that stands for both ends of the ring. A slot's link has the slot's number plus one.
+/// The link that stands for both ends of the ring, and for the end of a chain. A slot's link has the slot's number plus one.
 const ENDS: u32 = 0;
 
 /// The number of an intent's slot. It lasts until the intent is removed, or its entry has been applied.
@@ -27,8 +26,9 @@ pub(crate) struct IntentId(u32);
 pub(crate) struct Intents {
     slots: Slab<(Attempt, Intent)>,
     links: Vec<Link>,
-    by_attempt: HashTable<IntentId>,
-    hasher: DefaultHashBuilder,
+    /// The first link of each chain. Their number is a power of two, and at least that of the links.
+    buckets: Vec<u32>,
+    len: usize,
     locks: Locks,
     /// How many are [`IntentState::Queued`]. There are nearly always none, and then releasing a lock
     /// has nobody to wake.
@@ -41,19 +41,22 @@ pub(crate) struct Intents {
 struct Link {
     older: u32,
     newer: u32,
+    next_in_bucket: u32,
+    /// Of its attempt.
+    hash: u32,
 }
 
 impl Default for Intents {
     fn default() -> Self {
-        let (slots, by_attempt, hasher, locks) = Default::default();
-        let links = vec![Link::default()];
-        Self { slots, links, by_attempt, hasher, locks, queued: 0, read_bytes: 0 }
+        let (slots, locks, len, queued, read_bytes) = Default::default();
+        let (links, buckets) = (vec![Link::default()], vec![ENDS]);
+        Self { slots, links, buckets, len, locks, queued, read_bytes }
     }
 }
 
 impl Intents {
     pub fn len(&self) -> usize {
-        self.by_attempt.len()
+        self.len
     }
 
     pub fn has_queue(&self) -> bool {
@@ -70,8 +73,11 @@ impl Intents {
 
     #[inline(always)]
     pub fn find(&self, attempt: Attempt) -> Option<IntentId> {
-        let is_match = |id: &IntentId| self.attempt(*id) == attempt;
-        self.by_attempt.find(hash_of(&self.hasher, attempt), is_match).copied()
+        self.search(
+            attempt,
+            #[inline(always)]
+            |id| self.attempt(id) == attempt,
+        )
     }
 
     #[inline]
@@ -87,7 +93,7 @@ impl Intents {
     /// Begins to load the slot that most likely has the attempt's intent. This compares no attempt.
     #[inline(always)]
     pub fn prefetch(&self, attempt: Attempt) -> Option<IntentId> {
-        let id = *self.by_attempt.find(hash_of(&self.hasher, attempt), |_| true)?;
+        let id = self.search(attempt, |_| true)?;
         self.slots.prefetch(id.slot());
         Some(id)
     }
@@ -122,47 +128,40 @@ impl Intents {
     /// Adds the newest intent, with no lock. Its attempt must have none.
     #[inline(always)]
     pub fn push(&mut self, attempt: Attempt, intent: Intent) -> IntentId {
-        self.count(&intent.state);
         let id = IntentId(self.slots.insert((attempt, intent)) as u32);
         if self.links.len() == id.link() as usize {
-            self.links.push(Link::default());
+            self.add_link();
         }
         self.link_last(id);
-        let rehash = |id: &IntentId| hash_of(&self.hasher, self.slots[id.slot()].0);
-        self.by_attempt.insert_unique(hash_of(&self.hasher, attempt), id, rehash);
+        self.chain(id, hash_of(attempt));
+        self.len += 1;
+        self.count(id, 1);
         id
     }
 
-    /// Removes the attempt's intent if it is wanted. The caller must release its locks.
+    /// Removes an intent, whose locks the caller must release.
     #[inline(always)]
-    pub fn take_if(
-        &mut self,
-        attempt: Attempt,
-        is_wanted: impl FnOnce(&Intent) -> bool,
-    ) -> Option<(IntentId, Intent)> {
-        let is_match = |id: &IntentId| self.slots[id.slot()].0 == attempt;
-        let entry = self.by_attempt.find_entry(hash_of(&self.hasher, attempt), is_match).ok()?;
-        if !is_wanted(&self.slots[entry.get().slot()].1) {
-            return None;
-        }
-        let (id, _) = entry.remove();
-        self.unlink(id);
-        let (_, intent) = self.slots.remove(id.slot());
-        self.uncount(&intent.state);
-        Some((id, intent))
-    }
-
-    /// Like [`Self::take_if`], for one that has been found.
-    #[inline(never)]
     pub fn take(&mut self, id: IntentId) -> Intent {
-        self.take_if(self.attempt(id), |_| true).expect("it is in the index").1
+        let Link { hash, next_in_bucket, .. } = self.links[id.link() as usize];
+        let bucket = self.bucket(hash);
+        let mut from = &mut self.buckets[bucket];
+        while *from != id.link() {
+            assert_ne!(*from, ENDS, "every intent is in its chain");
+            let next = *from as usize;
+            from = &mut self.links[next].next_in_bucket;
+        }
+        *from = next_in_bucket;
+        self.unlink(id);
+        self.len -= 1;
+        self.count(id, -1);
+        self.slots.remove(id.slot()).1
     }
 
     #[inline(always)]
     pub fn set_state(&mut self, id: IntentId, state: IntentState) {
-        self.count(&state);
-        let old = std::mem::replace(&mut self.get_mut(id).state, state);
-        self.uncount(&old);
+        self.count(id, -1);
+        self.get_mut(id).state = state;
+        self.count(id, 1);
     }
 
     /// Gives the intent a position above that of every other.
@@ -246,35 +245,64 @@ impl Intents {
     fn link_last(&mut self, id: IntentId) {
         let older = std::mem::replace(&mut self.links[ENDS as usize].older, id.link());
         self.links[older as usize].newer = id.link();
-        self.links[id.link() as usize] = Link { older, newer: ENDS };
+        let link = &mut self.links[id.link() as usize];
+        (link.older, link.newer) = (older, ENDS);
     }
 
     #[inline(always)]
     fn unlink(&mut self, id: IntentId) {
-        let Link { older, newer } = self.links[id.link() as usize];
+        let Link { older, newer, .. } = self.links[id.link() as usize];
         self.links[older as usize].newer = newer;
         self.links[newer as usize].older = older;
     }
 
+    /// Adds the intent to the totals, or with a `sign` of -1 takes it out.
     #[inline(always)]
-    fn count(&mut self, state: &IntentState) {
-        match state {
-            IntentState::Queued => self.queued += 1,
-            IntentState::Voted(Vote::Yes { results, .. }) => {
-                self.read_bytes += results.read_bytes()
+    fn count(&mut self, id: IntentId, sign: isize) {
+        let (total, amount) = match &self.slots[id.slot()].1.state {
+            IntentState::Voted(Vote::Yes { results, .. }) if !results.others().is_empty() => {
+                (&mut self.read_bytes, results.read_bytes())
             }
-            _ => {}
+            IntentState::Queued => (&mut self.queued, 1),
+            _ => return,
+        };
+        *total = total.checked_add_signed(sign * amount as isize).expect("it was counted");
+    }
+
+    #[inline(always)]
+    fn search(&self, attempt: Attempt, is_match: impl Fn(IntentId) -> bool) -> Option<IntentId> {
+        let hash = hash_of(attempt);
+        let mut at = self.buckets[self.bucket(hash)];
+        loop {
+            let (id, link) = (IntentId(at.checked_sub(1)?), &self.links[at as usize]);
+            if link.hash == hash && is_match(id) {
+                return Some(id);
+            }
+            at = link.next_in_bucket;
         }
     }
 
     #[inline(always)]
-    fn uncount(&mut self, state: &IntentState) {
-        match state {
-            IntentState::Queued => self.queued -= 1,
-            IntentState::Voted(Vote::Yes { results, .. }) => {
-                self.read_bytes -= results.read_bytes()
+    fn bucket(&self, hash: u32) -> usize {
+        hash as usize & self.buckets.len().wrapping_sub(1)
+    }
+
+    #[inline(always)]
+    fn chain(&mut self, id: IntentId, hash: u32) {
+        let bucket = self.bucket(hash);
+        let link = &mut self.links[id.link() as usize];
+        link.hash = hash;
+        link.next_in_bucket = std::mem::replace(&mut self.buckets[bucket], id.link());
+    }
+
+    #[cold]
+    fn add_link(&mut self) {
+        self.links.push(Link::default());
+        if self.buckets.len() < self.links.len() {
+            self.buckets = vec![ENDS; 4 * self.buckets.len()];
+            for id in Vec::from_iter(self.ids()) {
+                self.chain(id, self.links[id.link() as usize].hash);
             }
-            _ => {}
         }
     }
 }
@@ -308,11 +336,14 @@ impl Hash for Intents {
     }
 }
 
-/// Attempts that differ only in their terms are few, so the term is left out.
+/// No client chooses an attempt, so this needs no secret. Attempts that differ only in their terms are
+/// few, so the term is left out.
 #[inline(always)]
-fn hash_of(hasher: &DefaultHashBuilder, attempt: Attempt) -> u64 {
-    let coordinator = u64::from(attempt.home.0) << 48 ^ u64::from(attempt.session.0) << 32;
-    hasher.hash_one(attempt.sequence ^ coordinator)
+fn hash_of(attempt: Attempt) -> u32 {
+    let coordinator = u64::from(attempt.home.0 ^ attempt.session.0.rotate_left(16)) << 24;
+    let mixed = (attempt.sequence ^ coordinator).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    // The highest bits are the best mixed.
+    ((mixed >> 32) as u32).swap_bytes()
 }
 
 #[cfg(test)]
@@ -349,9 +380,9 @@ mod tests {
     }
 
     fn remove(ring: &mut Intents, sequence: u64) -> Option<u64> {
-        let (id, intent) = ring.take_if(attempt(sequence), |_| true)?;
+        let id = ring.find(attempt(sequence))?;
         ring.unlock(id, lock(sequence));
-        Some(intent.position.0)
+        Some(ring.take(id).position.0)
     }
 
     #[test]

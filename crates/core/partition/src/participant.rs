@@ -148,16 +148,10 @@ impl RaftGroupState {
         let Decision::Commit(receipt) = decision else {
             return self.resolve_otherwise(resolve, decision, out);
         };
-        let has_voted = |it: &Intent| {
-            it.is_named_by(resolve) && matches!(it.state, IntentState::Voted(Vote::Yes { .. }))
+        let Some(id) = self.find_for(resolve, decision) else {
+            return self.resolve_without_intent(resolve, decision);
         };
-        let (id, mut intent) = match self.intents.take_if(resolve.attempt, has_voted) {
-            Some(taken) => taken,
-            None => match self.find_for(resolve, decision) {
-                Some(id) => (id, self.intents.take(id)),
-                None => return self.resolve_without_intent(resolve, decision),
-            },
-        };
+        let mut intent = self.intents.take(id);
         self.start_ttls_at(resolve, &mut intent.ttl_start);
         let sub_batch = &intent.sub_batch.open();
         self.unlock(id, sub_batch.locks());
@@ -202,14 +196,26 @@ impl RaftGroupState {
         None
     }
 
-    /// The intent that is to take the decision. If one is told of a commit for which it has not voted, an
-    /// old disk has lost the entry at which it did.
-    #[inline(never)]
+    /// The intent that is to take the decision.
+    #[inline(always)]
     fn find_for(&mut self, resolve: &ResolveCommand, decision: &Decision) -> Option<IntentId> {
-        let id = self
-            .intents
-            .find(resolve.attempt)
-            .filter(|&id| self.intents[id].is_named_by(resolve))?;
+        let id = self.intents.find(resolve.attempt)?;
+        match &self.intents[id] {
+            intent if !intent.is_named_by(resolve) => None,
+            Intent { state: IntentState::Voted(Vote::Yes { .. }), .. } => Some(id),
+            _ => self.check_for_lost_vote(resolve, decision, id),
+        }
+    }
+
+    /// If an intent is told of a commit for which it has not voted, an old disk has lost the entry at which
+    /// it did. Returns the intent, if it can still take the decision.
+    #[cold]
+    fn check_for_lost_vote(
+        &mut self,
+        resolve: &ResolveCommand,
+        decision: &Decision,
+        id: IntentId,
+    ) -> Option<IntentId> {
         let why = "it committed at its home, and our log has lost its vote";
         match self.intents[id].state {
             IntentState::Queued if *decision != Decision::Abort => {

@@ -243,6 +243,7 @@ impl RequestIds {
 
     /// Makes the answer to a chosen ID last: no copy with its date may run once it has been answered.
     /// So if its outcome was stored under an earlier date, this keeps it until the end of the later one.
+    #[inline]
     pub fn note(&mut self, id: &RequestIdPart, now: Timestamp) {
         let IdLifetime::FirstSent { first_sent, keep } = id.lifetime else { return };
         if id.lifetime.is_from_future(now) {

@@ -119,7 +119,7 @@ impl PartResults {
             PartResult::Read(Some(row)) => row.value.len(),
             _ => 0,
         };
-        self.others.as_ref().map_or(0, |others| others.iter().map(bytes).sum())
+        if self.others.is_none() { 0 } else { self.others().iter().map(bytes).sum() }
     }
 
     pub(crate) fn push(&mut self, number: u32, result: PartResult) {
@@ -181,7 +181,7 @@ impl PartResults {
     /// The results that follow the plain writes.
     #[inline(always)]
     pub(crate) fn others(&self) -> &[(u32, PartResult)] {
-        self.others.as_deref().map_or(&[], |others| others)
+        if let Some(others) = &self.others { others } else { &[] }
     }
 }
 

@@ -241,10 +241,14 @@ impl RaftGroupState {
     }
 
     /// Must be called once the intent at `position` has been applied.
+    #[inline(always)]
     pub(crate) fn note_applied(&mut self, position: ApplyPosition, sub_batch: &SubBatchRef) {
-        if self.snapshots.settling.is_empty() {
-            return;
+        if !self.snapshots.settling.is_empty() {
+            self.note_late_writes(position, sub_batch);
         }
+    }
+
+    fn note_late_writes(&mut self, position: ApplyPosition, sub_batch: &SubBatchRef) {
         for (&(_, id), Settling { snapshot, intents, .. }) in &mut self.snapshots.settling {
             let (Some(noted), Some(table)) = (intents.get_mut(&position), self.tables.get(&id))
             else {

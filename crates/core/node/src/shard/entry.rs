@@ -173,16 +173,20 @@ pub(crate) fn apply(
     }
     let (mut earlier, mut change_bytes) = (effects.len(), 0);
     Ok(state.apply_as(role, entry.term(), &entry.payload, &mut |output, state| {
-        if matches!(output, ApplyOutput::RecordBatchEnded) {
-            earlier = effects.len();
-        }
-        if let ApplyOutput::Published { log, event, .. } = &output
-            && log.stream.changed_table().is_some()
-        {
-            if change_bytes >= CHANGES_BYTES {
-                (earlier, change_bytes) = (effects.len(), 0);
+        match &output {
+            ApplyOutput::Prepared { .. }
+            | ApplyOutput::Decided { .. }
+            | ApplyOutput::Resolved { .. } => {
+                return observe(output, state);
             }
-            change_bytes += event.size();
+            ApplyOutput::RecordBatchEnded => earlier = effects.len(),
+            ApplyOutput::Published { log, event, .. } if log.stream.changed_table().is_some() => {
+                if change_bytes >= CHANGES_BYTES {
+                    (earlier, change_bytes) = (effects.len(), 0);
+                }
+                change_bytes += event.size();
+            }
+            _ => {}
         }
         if let Some(other) = publish(output, state, effects, earlier) {
             observe(other, state);

@@ -66,8 +66,9 @@ impl Expiries {
         if run.len() == RUN_MAX {
             // Rows that come in order leave nearly full runs behind.
             let is_near_end = at >= RUN_MAX * 7 / 8;
-            let mut earlier = Run::with_capacity(RUN_MAX);
-            earlier.extend(run.drain(..if is_near_end { RUN_MAX - 8 } else { RUN_MAX / 2 }));
+            let mut rest = Run::with_capacity(RUN_MAX);
+            rest.extend(run.drain(if is_near_end { RUN_MAX - 8 } else { RUN_MAX / 2 }..));
+            let earlier = std::mem::replace(run, rest);
             let later = run[0].expiry();
             match self.runs.insert(key, earlier) {
                 Some(rest) => drop(self.runs.insert(later, rest)),

@@ -3,6 +3,8 @@
 //! Small rows are stored side by side, and a reader gets a copy. A large row is an immutable
 //! allocation of its own, so any number of responses can share its value.
 
+use std::num::NonZeroU16;
+
 use bytes::Bytes;
 use kore_model::Row;
 
@@ -17,7 +19,7 @@ const PREFETCHED_BYTES: usize = 256;
 
 /// The size of a page's slots, or `None` for large rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SlotSize(Option<u16>);
+pub(super) struct SlotSize(Option<NonZeroU16>);
 
 /// A page of rows. Each mask has one bit for each slot.
 #[derive(Clone, Debug)]
@@ -44,8 +46,8 @@ impl SlotSize {
     #[inline(always)]
     pub fn of(packed_len: usize) -> Self {
         Self(match packed_len {
-            ..=2048 => Some(packed_len.next_multiple_of(8) as u16),
-            2049..=SMALL_BYTES => Some(packed_len.next_multiple_of(16) as u16),
+            ..=2048 => NonZeroU16::new((packed_len as u16 + 7) & !7),
+            2049..=SMALL_BYTES => NonZeroU16::new((packed_len as u16 + 15) & !15),
             _ => None,
         })
     }
@@ -53,7 +55,7 @@ impl SlotSize {
     /// The number of slots in a page. They fill a power of two of bytes, which an allocator does
     /// not round up.
     pub fn slots(self) -> u32 {
-        let Some(slot_bytes) = self.0.map(u32::from) else { return SLOTS_MAX };
+        let Some(slot_bytes) = self.0.map(|it| u32::from(it.get())) else { return SLOTS_MAX };
         (1 << (SLOTS_MAX * slot_bytes).ilog2()) / slot_bytes
     }
 }
@@ -62,10 +64,11 @@ impl Page {
     /// Most size classes hold few rows, so the first page of each grows only as rows are added.
     pub fn new(slot_size: SlotSize, is_first: bool) -> Self {
         let room = if is_first { 0 } else { slot_size.slots() as usize };
-        let slots = slot_size.0.map_or(Slots::Large(Vec::new()), |slot_bytes| {
-            let bytes = Vec::with_capacity(room * usize::from(slot_bytes));
-            Slots::Small { slot_bytes, bytes }
-        });
+        let slots =
+            slot_size.0.map(NonZeroU16::get).map_or(Slots::Large(Vec::new()), |slot_bytes| {
+                let bytes = Vec::with_capacity(room * usize::from(slot_bytes));
+                Slots::Small { slot_bytes, bytes }
+            });
         Self {
             slots,
             all: u64::MAX >> (SLOTS_MAX - slot_size.slots()),
@@ -77,7 +80,7 @@ impl Page {
 
     pub fn slot_size(&self) -> SlotSize {
         match self.slots {
-            Slots::Small { slot_bytes, .. } => SlotSize(Some(slot_bytes)),
+            Slots::Small { slot_bytes, .. } => SlotSize(NonZeroU16::new(slot_bytes)),
             Slots::Large(_) => SlotSize(None),
         }
     }
@@ -109,6 +112,7 @@ impl Page {
     }
 
     /// Prefetches the slot that the next new row will take.
+    #[inline(always)]
     pub fn prefetch_free_slot(&self) {
         if let Slots::Small { slot_bytes, bytes } = &self.slots {
             let size = usize::from(*slot_bytes);
@@ -186,7 +190,7 @@ impl Page {
 fn add_slot(bytes: &mut Vec<u8>, slot_bytes: u16, slot: usize) {
     let size = usize::from(slot_bytes);
     if bytes.capacity() < bytes.len() + size {
-        let slots = SlotSize(Some(slot_bytes)).slots() as usize;
+        let slots = SlotSize(NonZeroU16::new(slot_bytes)).slots() as usize;
         bytes.reserve_exact((slot + 1).next_power_of_two().min(slots) * size - bytes.len());
     }
     bytes.resize(bytes.len() + size, 0);

@@ -63,6 +63,12 @@ impl SizeClass {
         self.free_slots.checked_sub(spare).is_some_and(|over| over > slot_size.slots() as usize)
     }
 
+    #[cold]
+    fn add_page(&mut self, slot_size: SlotSize, pages: &mut Slab<Page>) {
+        self.partial_pages.push_back(pages.insert(Page::new(slot_size, self.rows == 0)) as u32);
+        self.free_slots = slot_size.slots() as usize;
+    }
+
     /// Takes the first free slot, and returns its page and its number there.
     #[inline(always)]
     fn take_free_slot(&mut self, pages: &Slab<Page>) -> (usize, usize) {
@@ -159,10 +165,7 @@ impl RowStore {
     fn take_slot(&mut self, slot_size: SlotSize) -> (usize, usize) {
         let class = self.classes.entry(slot_size).or_default();
         if class.free_slots == 0 {
-            class
-                .partial_pages
-                .push_back(self.pages.insert(Page::new(slot_size, class.rows == 0)) as u32);
-            class.free_slots = slot_size.slots() as usize;
+            class.add_page(slot_size, &mut self.pages);
         }
         class.rows += 1;
         let (page, slot) = class.take_free_slot(&self.pages);
