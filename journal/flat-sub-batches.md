@@ -14,15 +14,16 @@ Each of an update's three sub-batches was opened several times on each of three 
 - **A table alone, with a lock hash, a version, a TTL and two spans in each row.** By arithmetic, an order update's sub-batches would have about 140 bytes of framing in place of about 119, and each of a batch's 65,536 events would repeat one lock. It was not built.
 - **A fixed head before each operation's key and value.** This is what stands. It needs no offsets and no count, so a writer makes one pass.
 
-An operation's head has 14 bytes: its kind, its number, its table or stream, and two sizes. These choices keep the log from growing:
+An operation's head has its kind, its number, its table or stream, and two sizes. These choices keep the log from growing:
 
+- The head has 7 bytes, or 15 if any of those is large. At first all had 14. That alone kept the log's size, but left no room for the commands' fixed fields.
 - A condition and the write to its key that follows it are one operation. They are joined only when adjacent, so the order of evaluation, and thus every version, is that of the old form.
 - A version and a TTL are varints. Each is decoded about twice on a replica, which costs less than its bytes would.
 - A generated ID's time of creation is in its digest, and the ID's lock is a hash of the digest. Neither is stored.
 
 The sub-batch's head has a bit for each kind of operation in it, which answers most questions with no pass.
 
-**The price:** an operation that stands alone has about 8 bytes more framing than it had, and only an adjacent condition shares its key with a write. So a batch of many tiny puts in one Raft group logs more than it did.
+**The price:** an operation with a wide head has about 8 bytes more framing than it had. That is any after a batch's first 256 of its kind, any on a table with a change stream, and an event with headers. And only an adjacent condition shares its key with a write.
 
 ## Old sub-batches
 
@@ -41,3 +42,7 @@ It was serde's derived encoder. The same bytes are now written by hand, and a pr
 | before | 11,300 | 125,600 | 2,670 |
 | flat sub-batches, read by the old apply code | 10,200 | 117,300 | 2,662 |
 | the one-pass planner | 7,700 | 114,700 | 2,662 |
+| heads of seven bytes, and inlining | 500 fewer | 500 fewer | 64 fewer |
+
+The aim for the planner was 5,000, which a spike reached for one shape of batch and with a new fingerprint. This one misses it. The stage also plans the get, and the rest is spread thinly:
+about 1,500 for the fingerprint, 400 each for limits, names and partitions' hashes, and no function above 500.

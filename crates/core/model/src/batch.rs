@@ -139,6 +139,7 @@ impl Key {
 
     /// Returns the bytes under which the key's row is stored, or `None` if they are just
     /// [`Self::bytes`].
+    #[inline]
     pub fn qualified(&self) -> Option<Bytes> {
         crate::routing::qualify(self.routing_key.as_deref(), &self.bytes)
     }
@@ -247,6 +248,7 @@ impl Batch {
     }
 
     /// Returns the keys of the conditions, reads and writes. A key may appear more than once.
+    #[inline]
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         let checked = self.conditions.iter().filter_map(|condition| match condition {
             Condition::Key { key, .. } => Some(key),
@@ -256,6 +258,7 @@ impl Batch {
     }
 
     /// Counts the conditions, reads, writes, events and committed offsets.
+    #[inline]
     pub fn parts(&self) -> usize {
         let offsets: usize = self.offset_commits.iter().map(|it| it.partitions.len()).sum();
         self.conditions.len()

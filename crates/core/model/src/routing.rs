@@ -24,10 +24,11 @@ pub(crate) fn hash_to_partition(key: &[u8], partitions: u32) -> u32 {
 ///
 /// Two routing keys may hash to the same partition. If only the name were stored, their keys would
 /// be the same row in some clusters and different rows in others.
+#[inline]
 pub(crate) fn qualify(routing_key: Option<&[u8]>, name: &[u8]) -> Option<Bytes> {
-    let mut stored = Vec::new();
+    let mut stored = Vec::with_capacity(qualified_len(routing_key, name)?);
     write_qualified(routing_key, name, &mut stored);
-    (!stored.is_empty()).then(|| stored.into())
+    Some(stored.into())
 }
 
 /// The size of what [`qualify`] returns.
@@ -37,7 +38,7 @@ fn qualified_len(routing_key: Option<&[u8]>, name: &[u8]) -> Option<usize> {
         .then(|| 1 + size_of::<u32>() + routing_key.map_or(0, <[u8]>::len) + name.len())
 }
 
-#[inline]
+#[inline(never)]
 fn write_qualified(routing_key: Option<&[u8]>, name: &[u8], out: &mut Vec<u8>) {
     let Some(len) = qualified_len(routing_key, name) else { return };
     out.reserve(len);
@@ -57,7 +58,9 @@ impl Key {
     /// Appends [`Self::qualified`], if the key has that.
     #[inline]
     pub fn write_qualified(&self, out: &mut Vec<u8>) {
-        write_qualified(self.routing_key.as_deref(), &self.bytes, out);
+        if self.qualified_len().is_some() {
+            write_qualified(self.routing_key.as_deref(), &self.bytes, out);
+        }
     }
 }
 

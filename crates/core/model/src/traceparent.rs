@@ -19,6 +19,7 @@ impl Batch {
     }
 
     /// The batch with its trace in its events, and that batch's size. `None` if they get no trace.
+    #[inline]
     pub fn with_traced_events(&self) -> Option<(Self, usize)> {
         let traceparent = self.traceparent.as_deref().filter(|it| is_valid(it))?;
         let value = Some(Bytes::copy_from_slice(traceparent.as_bytes()));

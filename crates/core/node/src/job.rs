@@ -128,7 +128,7 @@ impl Job {
                 limits::check_key(key)?;
                 let bytes = key.qualified().unwrap_or_else(|| key.bytes.clone());
                 let row = RowKey { table: catalog.table(&key.table)?, bytes };
-                (catalog.route(request)?, JobBody::Read(ReadQuery::Row(row)))
+                (catalog.partition_of_row(key), JobBody::Read(ReadQuery::Row(row)))
             }
             Request::EndOffset { stream, partition } => {
                 let log = catalog.event_log(catalog.stream(stream)?, *partition)?;

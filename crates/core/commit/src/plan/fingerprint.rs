@@ -50,6 +50,7 @@ fn put_all<T>(items: &[T], out: &mut Vec<u8>, put: impl Fn(&T, &mut Vec<u8>)) {
     items.iter().for_each(|item| put(item, out));
 }
 
+#[inline(always)]
 fn put_key(key: &Key, out: &mut Vec<u8>) {
     ((key.table.as_bytes(), &key.bytes[..]), key.routing_key.as_deref()).write(out);
 }

@@ -41,7 +41,10 @@ impl StoredKeys {
     #[inline]
     pub fn of(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
         let mut all = Self::default();
-        batch.keys().for_each(|key| key.write_qualified(&mut all.qualified));
+        batch.keys().for_each(
+            #[inline(always)]
+            |key| key.write_qualified(&mut all.qualified),
+        );
         for commit in &batch.offset_commits {
             let stream = catalog.stream(&commit.stream)?;
             let group = catalog.layout().group_of(catalog.partition_of_group(&commit.group));

@@ -7,7 +7,7 @@
 use kore_model::{EventLogId, Offset, StreamId, StreamPartition, limits};
 use serde::Deserialize;
 
-use super::op::OpHead;
+use super::op::tag;
 use super::{SubBatch, SubBatchHeader};
 use crate::codec::{Codec, Reader};
 use crate::locks::Lock;
@@ -44,7 +44,7 @@ impl SubBatch {
         let locks: Vec<_> = locks.collect::<Option<_>>()?;
         let (mut parts, mut expected) = (Vec::new(), None);
         while !rest.0.is_empty() {
-            let number = rest.read().filter(|&it| it <= OpHead::NUMBER_MAX)?;
+            let number = rest.read().filter(|&it| it <= tag::NUMBER_MAX)?;
             let part = take_part(&mut rest, expected).filter(fits)?;
             if let BatchPart::Expect(key, _) = part {
                 expected = Some(key);

@@ -1,7 +1,7 @@
 //! One operation of a sub-batch, which is read in place.
 //!
 //! An operation is one [`BatchPart`], or a condition and the write to its key that comes next.
-//! Its fixed head is followed by its key and its body. In a body, numbers are varints.
+//! Its [head](ShortHead) is followed by its key and its body. In a body, numbers are varints.
 //!
 //! | kind | collection | key | body |
 //! |---|---|---|---|
@@ -82,30 +82,47 @@ impl Kinds {
     }
 }
 
+/// The head of an operation whose fields are all small enough for it. Nearly all are.
 #[derive(FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned)]
 #[repr(C)]
-pub(super) struct OpHead {
-    /// From the lowest bit: 4 bits of kind, 4 of *detail* and 24 of the part's number. A write's
-    /// detail is the size of its condition. That of an event or a `NextOffset` has the flags below.
+pub(super) struct ShortHead {
+    pub tag: U16,
+    pub collection: U16,
+    pub key_bytes: u8,
+    pub body_bytes: U16,
+}
+
+/// The head of any other operation.
+#[derive(FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned)]
+#[repr(C)]
+pub(super) struct WideHead {
+    /// [`Self::MARK`], with which no tag begins.
+    pub mark: u8,
     pub tag: U32,
     pub collection: U32,
     pub key_bytes: U16,
     pub body_bytes: U32,
 }
 
-impl OpHead {
+impl WideHead {
+    pub const MARK: u8 = 0xff;
+}
+
+/// From the lowest bit, a tag has 4 bits of kind, 4 of *detail*, and the part's number. A write's
+/// detail is the size of its condition. That of an event or a `NextOffset` has flags.
+pub(super) mod tag {
     pub const NUMBER_MAX: u32 = u32::MAX >> 8;
     pub const DETAIL_MAX: usize = 0xf;
-    /// The log is on its Raft group's first partition, which [`Placement::log`] does not give.
+    /// The log is on its Raft group's first partition, which its placement does not give.
     pub const IS_FIRST_LOG: u32 = 1;
     pub const HAS_NO_KEY: u32 = 2;
-    /// In place of the value there are an optional key, an optional value and [`EventExtras`].
+    /// In place of the value there is a whole event, with its key and its headers.
     pub const IS_FULL_EVENT: u32 = 4;
 
     #[inline(always)]
-    pub fn tag(kind: OpKind, detail: u32, number: u32) -> U32 {
-        assert!(number <= Self::NUMBER_MAX, "a batch's parts are limited");
-        (number << 8 | detail << 4 | kind as u32).into()
+    pub fn new(kind: super::OpKind, detail: u32, number: u32) -> u32 {
+        assert!(number <= NUMBER_MAX, "a batch's parts are limited");
+        number << 8 | detail << 4 | kind as u32
     }
 }
 
@@ -120,7 +137,8 @@ pub(super) struct Placement {
 /// A borrowed operation. Each method decodes only what it returns.
 #[derive(Clone, Copy)]
 pub struct Op<'a> {
-    head: &'a OpHead,
+    tag: u32,
+    collection: u32,
     key: &'a [u8],
     body: &'a [u8],
 }
@@ -129,16 +147,24 @@ impl<'a> Op<'a> {
     /// Takes an operation from the start of the bytes.
     #[inline(always)]
     pub(super) fn take(bytes: &mut &'a [u8]) -> Option<Self> {
-        let (head, rest) = OpHead::ref_from_prefix(bytes).ok()?;
-        let (key, rest) = rest.split_at_checked(head.key_bytes.into())?;
-        let body;
-        (body, *bytes) = rest.split_at_checked(head.body_bytes.get() as usize)?;
-        Some(Self { head, key, body })
+        let (head, mut rest) = ShortHead::ref_from_prefix(bytes).ok()?;
+        let (mut tag, mut collection) = (u32::from(head.tag), u32::from(head.collection));
+        let mut sizes = (usize::from(head.key_bytes), usize::from(head.body_bytes));
+        if tag as u8 == WideHead::MARK {
+            let head;
+            (head, rest) = WideHead::ref_from_prefix(bytes).ok()?;
+            (tag, collection) = (head.tag.get(), head.collection.get());
+            sizes = (head.key_bytes.into(), head.body_bytes.get() as usize);
+        }
+        let both;
+        (both, *bytes) = rest.split_at_checked(sizes.0 + sizes.1)?;
+        let (key, body) = both.split_at(sizes.0);
+        Some(Self { tag, collection, key, body })
     }
 
     #[inline(always)]
     pub fn kind(self) -> OpKind {
-        match self.head.tag.get() & 0xf {
+        match self.tag & 0xf {
             0 => OpKind::Expect,
             1 => OpKind::Read,
             2 => OpKind::Put,
@@ -156,29 +182,29 @@ impl<'a> Op<'a> {
 
     #[inline(always)]
     pub fn is(self, kinds: Kinds) -> bool {
-        kinds.bits() >> (self.head.tag.get() & 0xf) & 1 != 0
+        kinds.bits() >> (self.tag & 0xf) & 1 != 0
     }
 
     /// Its number among the batch's parts of its kind. A write's condition has another.
     #[inline(always)]
     pub fn number(self) -> u32 {
-        self.head.tag.get() >> 8
+        self.tag >> 8
     }
 
     #[inline(always)]
     fn detail(self) -> u32 {
-        self.head.tag.get() >> 4 & 0xf
+        self.tag >> 4 & 0xf
     }
 
     /// Whether it reads or writes a row, so that it has a [`Self::key`].
     #[inline(always)]
     pub fn is_on_row(self) -> bool {
-        self.head.tag.get() & 0xf < OpKind::Event as u32
+        self.tag & 0xf < OpKind::Event as u32
     }
 
     #[inline(always)]
     pub fn key(self) -> KeyRef<'a> {
-        KeyRef { table: TableId(self.head.collection.get()), bytes: self.key }
+        KeyRef { table: TableId(self.collection), bytes: self.key }
     }
 
     /// Its condition on its row, and that condition's number. It comes before the write.
@@ -233,7 +259,7 @@ impl<'a> Op<'a> {
     /// Decodes every field, and returns the kinds that it counts as.
     #[inline(always)]
     pub(super) fn check(self) -> Option<Kinds> {
-        let mut kinds = Kinds::from_bits(1 << (self.head.tag.get() & 0xf))?;
+        let mut kinds = Kinds::from_bits(1 << (self.tag & 0xf))?;
         if self.has_condition() {
             Reader(self.body).read::<(u32, ExpectRef)>()?;
             kinds |= Kinds::EXPECT;
@@ -246,14 +272,14 @@ impl<'a> Op<'a> {
 
     #[inline(always)]
     fn stream(self) -> StreamId {
-        StreamId(self.head.collection.get())
+        StreamId(self.collection)
     }
 
     #[inline(always)]
     fn later_log(self, placement: &Placement) -> Option<EventLogId> {
         let log =
             EventLogId { stream: self.stream(), partition: PartitionId(placement.log.into()) };
-        (self.detail() & OpHead::IS_FIRST_LOG == 0).then_some(log)
+        (self.detail() & tag::IS_FIRST_LOG == 0).then_some(log)
     }
 
     #[inline(always)]
@@ -273,10 +299,10 @@ impl<'a> Op<'a> {
     #[inline(always)]
     fn decode_event(self) -> Option<(&'a Placement, EventRef<'a>)> {
         let (placement, value) = Placement::ref_from_prefix(self.body).ok()?;
-        if self.detail() & OpHead::IS_FULL_EVENT != 0 {
+        if self.detail() & tag::IS_FULL_EVENT != 0 {
             return Some((placement, decode_full_event(Reader(value))?));
         }
-        let key = (self.detail() & OpHead::HAS_NO_KEY == 0).then_some(self.key);
+        let key = (self.detail() & tag::HAS_NO_KEY == 0).then_some(self.key);
         Some((placement, EventRef { key, value: Some(value), extras: EventExtras::None }))
     }
 

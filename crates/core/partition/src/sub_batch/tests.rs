@@ -13,6 +13,7 @@ use crate::{ChangeRef, ExpectRef, KeyRef, StagedRows};
 
 const PUT: ChangeRef = ChangeRef::Put { value: b"paid", ttl: None };
 const BOUNDED: Add = Add { delta: -3, floor: Some(0), ceiling: Some(i64::MAX) };
+static LONG: [u8; u16::MAX as usize] = [3; _];
 const LOG: EventLogId = EventLogId { stream: StreamId(7), partition: PartitionId(65_535) };
 
 fn key(bytes: &[u8]) -> KeyRef<'_> {
@@ -47,12 +48,14 @@ fn every_part(events: &[Event]) -> Vec<BatchPart<'_>> {
         BatchPart::Publish(rows),
         BatchPart::Bundle(BundlePart { log: LOG, is_first_log: false, partition, bundle }),
     ];
-    for key in [key(b"a"), key(b"b"), KeyRef { table: TableId(u32::MAX), bytes: b"a" }] {
+    for key in [key(b"a"), key(&[1; 256]), KeyRef { table: TableId(u32::MAX), bytes: b"a" }] {
         let (version, value) = (ExpectRef::Version(Version(u64::MAX)), ExpectRef::Value);
         let expects = [ExpectRef::Absent, ExpectRef::Present, version, value(b""), value(&[7; 20])];
         let changes = [
             PUT,
             ChangeRef::Put { value: b"", ttl: Some(limits::TTL) },
+            ChangeRef::Put { value: &LONG[64..], ttl: Some(limits::TTL) },
+            ChangeRef::Put { value: &LONG, ttl: None },
             ChangeRef::Delete,
             ChangeRef::Add(Add::unbounded(i64::MIN)),
             ChangeRef::Escrow(BOUNDED),
@@ -80,6 +83,9 @@ fn show(number: u32, part: BatchPart) -> String {
     match part {
         BatchPart::Event(stream, at, event) => format!("{number} {stream} {at} {}", encoded(event)),
         BatchPart::EventIn(log, at, event) => format!("{number} {log:?} {at} {}", encoded(event)),
+        BatchPart::Write(key, ChangeRef::Put { value, ttl }) => {
+            format!("{number} {key:?} {} {ttl:?}", xxhash_rust::xxh3::xxh3_64(value))
+        }
         _ => format!("{number} {part:?}"),
     }
 }
@@ -106,7 +112,7 @@ proptest! {
     #[test]
     fn any_parts_are_read_as_they_were_written_and_damage_never_panics(
         header in any_header(),
-        picks in prop::collection::vec((0..1_u32 << 24, any::<prop::sample::Index>()), 0..60),
+        picks in prop::collection::vec((prop_oneof![0..300_u32, 0..1_u32 << 24], any::<prop::sample::Index>()), 0..60),
         (damaged, byte) in (any::<prop::sample::Index>(), any::<u8>()),
     ) {
         let events = events();
@@ -211,4 +217,17 @@ fn a_malformed_sub_batch_fails_to_deserialize() {
 #[test]
 fn a_legacy_write_that_refers_to_no_condition_is_malformed() {
     assert_eq!(SubBatch::checked(vec![0, 0, 0, 0, 0x7f, 1].into()), None);
+}
+
+#[test]
+fn every_pair_of_parts_is_read_as_it_was_written() {
+    let events = events();
+    let all = every_part(&events);
+    for (&first, &second) in itertools::iproduct!(&all, &all) {
+        for parts in [[(255, first), (255, second)], [(0, first), (256, second)]] {
+            let sub_batch = SubBatch::new(SubBatchHeader::default(), &parts);
+            let read = sub_batch.open().parts().map(|(number, part)| show(number, part));
+            assert_eq!(Vec::from_iter(read), parts.map(|(number, part)| show(number, part)));
+        }
+    }
 }

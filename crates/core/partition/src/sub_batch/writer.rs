@@ -3,15 +3,20 @@
 use std::ops::Range;
 
 use kore_model::{PartitionId, StreamId, StreamPartition};
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::IntoBytes;
 
 use super::lock_set::LockSet;
-use super::op::{OpHead, Placement};
+use super::op::{Placement, ShortHead, WideHead, tag};
 use super::{AddLocking, Head, Kinds, OpKind, SubBatchHeader};
 use crate::codec::Codec;
 use crate::locks::Lock;
 use crate::part::{EventExtras, EventRef};
-use crate::{BatchPart, ChangeRef, KeyRef};
+use crate::{BatchPart, ChangeRef, ExpectRef, KeyRef};
+
+/// The longest value under a [`ShortHead`]. It leaves the body room for a condition and a few numbers.
+const SHORT_VALUE_BYTES: usize = u16::MAX as usize - 64;
+/// Stands for the size of a value that is known only once it has been written.
+const ANY_SIZE: usize = usize::MAX;
 
 /// Appends one sub-batch to a buffer. It is whole only after [`Self::finish`].
 pub struct SubBatchWriter<'a> {
@@ -20,14 +25,20 @@ pub struct SubBatchWriter<'a> {
     flags: u16,
     kinds: Kinds,
     locks: LockSet,
-    /// Where the last operation starts.
-    last: usize,
-    /// Whether that is a condition, which a write to its key may join.
-    ends_in_condition: bool,
+    last: LastOp,
+}
+
+/// Where the last operation is in the buffer.
+#[derive(Default)]
+struct LastOp {
+    key: Range<usize>,
+    is_wide: bool,
+    /// Its table if it is a condition, which a write to its key may join.
+    checked_table: Option<u32>,
 }
 
 impl<'a> SubBatchWriter<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(header: &SubBatchHeader, adds: AddLocking, out: &'a mut Vec<u8>) -> Self {
         let (start, mut flags) = (out.len(), Head::IS_FLAT);
         out.extend_from_slice(&[0; size_of::<Head>()]);
@@ -40,16 +51,19 @@ impl<'a> SubBatchWriter<'a> {
             id.store(out);
         }
         let locks = LockSet::new(header.id.as_ref(), adds);
-        Self { out, start, flags, kinds: Kinds::empty(), locks, last: 0, ends_in_condition: false }
+        Self { out, start, flags, kinds: Kinds::empty(), locks, last: LastOp::default() }
     }
 
     /// Appends a part, with its number among the batch's parts of that kind.
+    #[inline(always)]
     pub fn push(&mut self, number: u32, part: &BatchPart) {
         let mut has_joined = false;
         match *part {
             BatchPart::Expect(key, expect) => {
-                self.begin(OpKind::Expect, 0, number, key);
+                let size = if let ExpectRef::Value(value) = expect { value.len() } else { 0 };
+                self.begin(OpKind::Expect, 0, number, key, size);
                 (number, expect).write(self.out);
+                self.last.checked_table = Some(key.table.0);
             }
             BatchPart::Write(key, change) => has_joined = self.write(number, key, change),
             BatchPart::Event(stream, partition, ref event) => {
@@ -60,11 +74,7 @@ impl<'a> SubBatchWriter<'a> {
             }
             _ => self.push_rare(number, part),
         }
-        let (head, rest) =
-            OpHead::mut_from_prefix(&mut self.out[self.last..]).expect("it is begun");
-        let body_bytes = rest.len() - usize::from(head.key_bytes);
-        head.body_bytes = u32::try_from(body_bytes).expect("a batch's size is limited").into();
-        self.ends_in_condition = matches!(part, BatchPart::Expect(..));
+        self.end_body();
         self.locks.add(part, has_joined);
     }
 
@@ -74,7 +84,7 @@ impl<'a> SubBatchWriter<'a> {
     }
 
     /// Appends the locks that its parts need, and returns its range in the buffer.
-    #[inline]
+    #[inline(always)]
     pub fn finish(&mut self) -> Range<usize> {
         self.locks.merge();
         self.end()
@@ -86,6 +96,7 @@ impl<'a> SubBatchWriter<'a> {
         self.end();
     }
 
+    #[inline(always)]
     fn end(&mut self) -> Range<usize> {
         let ops_end = self.out.len();
         self.locks.pack(self.out);
@@ -94,66 +105,117 @@ impl<'a> SubBatchWriter<'a> {
         if lock_bytes == Head::MANY_LOCKS {
             self.out.extend_from_slice(&(size as u32).to_le_bytes());
         }
-        let head = Head { bits: (self.flags | self.kinds.bits()).into(), lock_bytes };
-        head.write_to_prefix(&mut self.out[self.start..]).expect("it has room for its head");
+        self.patch(self.start, &Head { bits: (self.flags | self.kinds.bits()).into(), lock_bytes });
         self.start..self.out.len()
     }
 
-    /// Appends an operation's head and key. Its body follows.
-    fn begin(&mut self, kind: OpKind, detail: u32, number: u32, key: KeyRef) {
-        let head = OpHead {
-            tag: OpHead::tag(kind, detail, number),
+    #[inline(always)]
+    fn patch(&mut self, at: usize, value: &(impl IntoBytes + zerocopy::Immutable)) {
+        self.out[at..][..size_of_val(value)].copy_from_slice(value.as_bytes());
+    }
+
+    /// Appends an operation's head and key. Its body follows, with a value of this size.
+    #[inline(always)]
+    fn begin(&mut self, kind: OpKind, detail: u32, number: u32, key: KeyRef, value_bytes: usize) {
+        let tag = tag::new(kind, detail, number);
+        let is_wide = (tag | key.table.0) > u16::MAX.into()
+            || key.bytes.len() > u8::MAX.into()
+            || value_bytes > SHORT_VALUE_BYTES;
+        if is_wide {
+            self.begin_wide(tag, key);
+        } else {
+            let head = ShortHead {
+                tag: (tag as u16).into(),
+                collection: (key.table.0 as u16).into(),
+                key_bytes: key.bytes.len() as u8,
+                body_bytes: 0.into(),
+            };
+            self.out.extend_from_slice(head.as_bytes());
+        }
+        let start = self.out.len();
+        self.out.extend_from_slice(key.bytes);
+        self.last = LastOp { key: start..self.out.len(), is_wide, checked_table: None };
+        self.kinds |= Kinds::of(kind);
+    }
+
+    #[inline(never)]
+    fn begin_wide(&mut self, tag: u32, key: KeyRef) {
+        let head = WideHead {
+            mark: WideHead::MARK,
+            tag: tag.into(),
             collection: key.table.0.into(),
             key_bytes: u16::try_from(key.bytes.len()).expect("a key's size is limited").into(),
             body_bytes: 0.into(),
         };
-        (self.last, self.kinds) = (self.out.len(), self.kinds | Kinds::of(kind));
         self.out.extend_from_slice(head.as_bytes());
-        self.out.extend_from_slice(key.bytes);
+    }
+
+    /// Fills in the size of the last body, which is the last field of either head.
+    #[inline(always)]
+    fn end_body(&mut self) {
+        let (head_end, size) = (self.last.key.start, self.out.len() - self.last.key.end);
+        if self.last.is_wide {
+            let size = u32::try_from(size).expect("a batch's size is limited");
+            self.patch(head_end - size_of::<u32>(), &size.to_le_bytes());
+        } else {
+            let size = u16::try_from(size).expect("its value is short");
+            self.patch(head_end - size_of::<u16>(), &size.to_le_bytes());
+        }
     }
 
     /// Returns whether the write has joined the last operation.
     #[inline(always)]
     fn write(&mut self, number: u32, key: KeyRef, change: ChangeRef) -> bool {
-        let kind = match change {
-            ChangeRef::Put { ttl: None, .. } => OpKind::Put,
-            ChangeRef::Put { ttl: Some(_), .. } => OpKind::TtlPut,
-            ChangeRef::Delete => OpKind::Delete,
-            ChangeRef::Add(_) | ChangeRef::Escrow(_) | ChangeRef::ExactEscrow(_) => OpKind::Add,
+        let (kind, size) = match change {
+            ChangeRef::Put { value, ttl: None } => (OpKind::Put, value.len()),
+            ChangeRef::Put { value, ttl: Some(_) } => (OpKind::TtlPut, value.len()),
+            ChangeRef::Delete => (OpKind::Delete, 0),
+            ChangeRef::Add(_) | ChangeRef::Escrow(_) | ChangeRef::ExactEscrow(_) => {
+                (OpKind::Add, 0)
+            }
         };
-        let has_joined = self.ends_in_condition && self.join(kind, number, key);
+        let has_joined = self.join(kind, number, key, size);
         if !has_joined {
-            self.begin(kind, 0, number, key);
+            self.begin(kind, 0, number, key, size);
         }
-        match change {
+        let (variant, add): (u32, _) = match change {
             ChangeRef::Put { value, ttl } => {
                 if let Some(ttl) = ttl {
                     u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX).write(self.out);
                 }
                 self.out.extend_from_slice(value);
+                return has_joined;
             }
-            ChangeRef::Delete => {}
-            ChangeRef::Add(add) => (0_u32, add).write(self.out),
-            ChangeRef::Escrow(add) => (1_u32, add).write(self.out),
-            ChangeRef::ExactEscrow(add) => (2_u32, add).write(self.out),
-        }
+            ChangeRef::Delete => return has_joined,
+            ChangeRef::Add(add) => (0, add),
+            ChangeRef::Escrow(add) => (1, add),
+            ChangeRef::ExactEscrow(add) => (2, add),
+        };
+        (variant, add).write(self.out);
         has_joined
     }
 
-    /// Turns the last condition into a write with that condition, if it is short and has this key.
+    /// Turns the last operation into this write, if it is a short condition on its key.
     #[inline(always)]
-    fn join(&mut self, kind: OpKind, number: u32, key: KeyRef) -> bool {
-        let (head, rest) =
-            OpHead::mut_from_prefix(&mut self.out[self.last..]).expect("it is begun");
-        let (checked, condition) = rest.split_at(head.key_bytes.into());
-        let joins = condition.len() <= OpHead::DETAIL_MAX
-            && head.collection == key.table.0
-            && checked == key.bytes;
-        if joins {
-            head.tag = OpHead::tag(kind, condition.len() as u32, number);
-            self.kinds |= Kinds::of(kind);
+    fn join(&mut self, kind: OpKind, number: u32, key: KeyRef, value_bytes: usize) -> bool {
+        let LastOp { key: ref checked, is_wide, checked_table } = self.last;
+        let (head_end, condition_bytes) = (checked.start, self.out.len() - checked.end);
+        if checked_table != Some(key.table.0)
+            || condition_bytes > tag::DETAIL_MAX
+            || self.out[checked.clone()] != *key.bytes
+        {
+            return false;
         }
-        joins
+        let tag = tag::new(kind, condition_bytes as u32, number);
+        match u16::try_from(tag) {
+            _ if is_wide => self.patch(head_end - size_of::<WideHead>() + 1, &tag.to_le_bytes()),
+            Ok(tag) if value_bytes <= SHORT_VALUE_BYTES => {
+                self.patch(head_end - size_of::<ShortHead>(), &tag.to_le_bytes());
+            }
+            _ => return false,
+        }
+        (self.kinds, self.last.checked_table) = (self.kinds | Kinds::of(kind), None);
+        true
     }
 
     #[inline(always)]
@@ -166,20 +228,29 @@ impl<'a> SubBatchWriter<'a> {
         event: &EventRef,
     ) {
         let key = event.key.unwrap_or_default();
-        match (event.value, event.extras) {
-            (Some(value), EventExtras::None) if key.len() <= u16::MAX.into() => {
-                let detail = if event.key.is_none() { OpHead::HAS_NO_KEY } else { 0 };
-                self.begin(OpKind::Event, detail | first_log(later_log), number, on(stream, key));
-                self.place(later_log, partition);
-                self.out.extend_from_slice(value);
-            }
-            _ => {
-                let detail = OpHead::IS_FULL_EVENT | first_log(later_log);
-                self.begin(OpKind::Event, detail, number, on(stream, &[]));
-                self.place(later_log, partition);
-                event.write(self.out);
-            }
-        }
+        let (Some(value), EventExtras::None, ..=0xffff) = (event.value, event.extras, key.len())
+        else {
+            return self.full_event(number, stream, later_log, partition, event);
+        };
+        let detail = first_log(later_log) | if event.key.is_none() { tag::HAS_NO_KEY } else { 0 };
+        self.begin(OpKind::Event, detail, number, on(stream, key), value.len());
+        self.place(later_log, partition);
+        self.out.extend_from_slice(value);
+    }
+
+    #[inline(never)]
+    fn full_event(
+        &mut self,
+        number: u32,
+        stream: StreamId,
+        later_log: Option<PartitionId>,
+        partition: StreamPartition,
+        event: &EventRef,
+    ) {
+        let detail = tag::IS_FULL_EVENT | first_log(later_log);
+        self.begin(OpKind::Event, detail, number, on(stream, &[]), ANY_SIZE);
+        self.place(later_log, partition);
+        event.write(self.out);
     }
 
     #[inline(always)]
@@ -191,31 +262,33 @@ impl<'a> SubBatchWriter<'a> {
 
     #[inline(never)]
     fn push_rare(&mut self, number: u32, part: &BatchPart) {
-        let mut next_offset = |stream, later_log, offset: kore_model::Offset| {
-            self.begin(OpKind::NextOffset, first_log(later_log), number, on(stream, &[]));
-            self.place(later_log, StreamPartition(0));
-            offset.write(self.out);
-        };
+        let mut begin = |kind, detail, key, size| self.begin(kind, detail, number, key, size);
         match *part {
-            BatchPart::NextOffset(stream, offset) => next_offset(stream, None, offset),
-            BatchPart::NextOffsetIn(log, offset) => {
-                next_offset(log.stream, Some(log.partition), offset);
+            BatchPart::NextOffset(stream, offset) => {
+                begin(OpKind::NextOffset, first_log(None), on(stream, &[]), 0);
+                self.place(None, StreamPartition(0));
+                offset.write(self.out);
             }
-            BatchPart::Read(key) => self.begin(OpKind::Read, 0, number, key),
+            BatchPart::NextOffsetIn(log, offset) => {
+                begin(OpKind::NextOffset, 0, on(log.stream, &[]), 0);
+                self.place(Some(log.partition), StreamPartition(0));
+                offset.write(self.out);
+            }
+            BatchPart::Read(key) => begin(OpKind::Read, 0, key, 0),
             BatchPart::CheckOwner(key, owner) => {
-                self.begin(OpKind::CheckOwner, 0, number, key);
+                begin(OpKind::CheckOwner, 0, key, owner.len());
                 self.out.extend_from_slice(owner);
             }
             BatchPart::CommitOffset(key, expected, offset) => {
-                self.begin(OpKind::CommitOffset, 0, number, key);
+                begin(OpKind::CommitOffset, 0, key, 0);
                 (expected, offset).write(self.out);
             }
             BatchPart::Publish(rows) => {
-                self.begin(OpKind::Publish, 0, number, on(rows.log.stream, &[]));
+                begin(OpKind::Publish, 0, on(rows.log.stream, &[]), ANY_SIZE);
                 crate::encode(&rows, self.out);
             }
             BatchPart::Bundle(bundle) => {
-                self.begin(OpKind::Bundle, 0, number, on(bundle.log.stream, &[]));
+                begin(OpKind::Bundle, 0, on(bundle.log.stream, &[]), ANY_SIZE);
                 crate::encode(&bundle, self.out);
             }
             BatchPart::Expect(..)
@@ -232,5 +305,5 @@ fn on(stream: StreamId, bytes: &[u8]) -> KeyRef<'_> {
 }
 
 fn first_log(later_log: Option<PartitionId>) -> u32 {
-    if later_log.is_none() { OpHead::IS_FIRST_LOG } else { 0 }
+    if later_log.is_none() { tag::IS_FIRST_LOG } else { 0 }
 }
