@@ -102,7 +102,9 @@ Read these five first:
 | [lean-state-machine](lean-state-machine.md) | What does applying a command cost, once groups are large? | Indexes grow a part at a time, rows are prefetched, and common parts are decoded by hand. | Stands. |
 | [leaders-path](leaders-path.md) | What does an update cost its leaders, and what does it wait for? | Small envelopes travel in runs, ReadIndex rounds overlap, and a hot home's time is checked beside the Prepares. | Stands. |
 | [the-meter](the-meter.md) | How is the cost of an update measured on a busy machine? | By counting instructions, stage by stage. | Stands. |
+| [lean-commit](lean-commit.md) | How does an update come to cost half as many instructions? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |
 | [flat-sub-batches](flat-sub-batches.md) | How does a replica read a sub-batch cheaply, with no larger log? | In place, as operations with fixed heads. The fingerprint stays. | Stands. |
+| [one-pass-sweep](one-pass-sweep.md) | What does it cost to expire a row? | One pass, which hashes and decodes no row. | Stands. |
 | [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Stands. |
 | [flat-commands](flat-commands.md) | How are commands, intents, records and locks laid out, so that a replica does little for each? | Fixed layouts that are read in place, and one ring for each. | Stands. |
 | [letters](letters.md) | How do leaders pass a batch's commands to each other cheaply? | A letter is written once, and copied into the log as it came. | Stands. |
