@@ -2,7 +2,8 @@
 //!
 //! This fast path handles only the common form: a valid message with each field once and in order, no
 //! unknown fields and no offset commits. Anything else is left to the generated code, which decodes
-//! it or reports the error. The result here must equal that code's, and a fuzzer compares the two.
+//! it or reports the error. The result here must equal that code's. A fuzzer compares the two for calls,
+//! and a test below for responses.
 
 use std::time::Duration;
 

@@ -16,7 +16,7 @@ use super::Delivery;
 /// Of each kind. Threads or groups beyond this number share them.
 const LISTS: usize = 16;
 /// A group's list is due at this length, which the main job reaches in some 20 ms.
-const DUE_AT: usize = 4096;
+pub const DUE_AT: usize = 4096;
 
 thread_local! {
     static THREAD: usize = {
@@ -70,6 +70,10 @@ impl Backlog {
     pub fn drain(&self, mut take: impl FnMut(&[Sighting])) {
         let spare = &mut *self.spare.0.lock();
         for List(list) in self.acknowledgements.iter().chain(&self.deliveries) {
+            // An unused list would take the spare's memory out of use.
+            if list.lock().is_empty() {
+                continue;
+            }
             std::mem::swap(spare, &mut *list.lock());
             take(spare);
             spare.clear();

@@ -267,3 +267,14 @@ fn what_waits_too_long_is_judged_while_the_run_goes_on() {
     assert_eq!(story.verifier.findings().violations, 1);
     assert_eq!(story.verifier.matchers()[0].open_lines(), 0);
 }
+
+#[test]
+fn a_long_backlog_is_matched_unasked_with_the_acknowledgements_of_other_threads() {
+    let mut story = Story::new();
+    let update = std::thread::scope(|scope| scope.spawn(|| story.commit(0)).join().unwrap());
+    let wrong = Delivery { fingerprint: Some(!update.fingerprints.event), ..delivery(&update, 0) };
+    let foreign = (1..).map(|it| Delivery { offset: Offset(it), fingerprint: None });
+    let page: Vec<_> = [wrong].into_iter().chain(foreign).take(backlog::DUE_AT).collect();
+    story.verifier.delivered(0, ONLY, &page, NOW);
+    assert!(matches!(story.verifier.findings.lock().examples[..], [WrongEvent { .. }]));
+}
