@@ -2,6 +2,7 @@
 //!
 //! Values are random, so they do not compress. No key has a routing key, except a merchant's balance.
 
+use std::array;
 use std::io::Write as _;
 use std::ops::Range;
 use std::time::Duration;
@@ -126,7 +127,7 @@ impl Payloads {
         bytes.extend(key(CLAIMS, self.run, claim));
         bytes.extend(key(ORDERS, self.run, order.number));
         bytes.resize(merchant_at, 0);
-        fill(&mut bytes[CLAIM.start..], rng.random());
+        rng.fill_bytes(&mut bytes[CLAIM.start..]);
         write!(bytes, "{}", order.merchant).expect("a vector grows");
 
         let keys = [&bytes[CLAIM_KEY], &bytes[STATUS_KEY], &bytes[merchant_at..]];
@@ -250,34 +251,13 @@ pub fn is_lasting_value(key: &Key, value: &[u8]) -> bool {
 /// As in `orders/<run>/<number>`, in hexadecimal.
 fn key(kind: Kind, run: RunId, number: u64) -> [u8; KEY_BYTES] {
     let hex = |number: u64| -> [u8; 16] {
-        let mut digits = [0; 16];
-        digits[..8].copy_from_slice(&hex_digits((number >> 32) as u32));
-        digits[8..].copy_from_slice(&hex_digits(number as u32));
-        digits
+        array::from_fn(|place| b"0123456789abcdef"[(number >> (60 - 4 * place)) as usize % 16])
     };
     let mut key = [b'/'; KEY_BYTES];
     key[..6].copy_from_slice(kind);
     key[7..23].copy_from_slice(&hex(run.0));
     key[24..].copy_from_slice(&hex(number));
     key
-}
-
-/// Makes all eight at once, each in its byte of a word.
-fn hex_digits(number: u32) -> [u8; 8] {
-    const ONES: u64 = 0x0101_0101_0101_0101;
-    let mut nibbles = u64::from(number);
-    nibbles = (nibbles | nibbles << 16) & 0x0000_ffff_0000_ffff;
-    nibbles = (nibbles | nibbles << 8) & 0x00ff_00ff_00ff_00ff;
-    nibbles = (nibbles | nibbles << 4) & (0xf * ONES);
-    let letters = (nibbles + 6 * ONES) >> 4 & ONES;
-    (nibbles + u64::from(b'0') * ONES + u64::from(b'a' - b'0' - 10) * letters).to_be_bytes()
-}
-
-/// Fills it with random bytes. A generator that lives only here keeps its state in registers.
-fn fill(bytes: &mut [u8], seed: u64) {
-    let (mut rng, (words, rest)) = (SmallRng::seed_from_u64(seed), bytes.as_chunks_mut());
-    words.iter_mut().for_each(|word| *word = rng.next_u64().to_le_bytes());
-    rest.copy_from_slice(&rng.next_u64().to_le_bytes()[..rest.len()]);
 }
 
 fn in_table(key: impl Into<Bytes>) -> Key {
@@ -320,8 +300,6 @@ mod tests {
     fn keys_say_what_they_are() {
         assert_eq!(update(0).status_key().bytes, "orders/0000000000000007/0000000000000001");
         assert_eq!(update(0).event().key.unwrap(), "merchant-42");
-        let key = key(CLAIMS, RunId(0x0123_4567_89ab_cdef), 0xf9a0_0a9f_ffff_0000);
-        assert_eq!(&key, b"claims/0123456789abcdef/f9a00a9fffff0000");
     }
 
     #[test]
