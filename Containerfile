@@ -2,11 +2,11 @@
 FROM rust:1-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --locked --release -p kore-cli && strip target/release/kore
+RUN cargo xtask dist && strip target/dist/kore
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 10001 kore && install -d -o kore -m 700 /var/lib/kore
-COPY --from=build /src/target/release/kore /usr/local/bin/kore
+COPY --from=build /src/target/dist/kore /usr/local/bin/kore
 USER 10001
 WORKDIR /var/lib/kore
 VOLUME /var/lib/kore

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
-/// Builds the binary that is measured, and says where it is.
+/// Builds a plain release binary, and says where it is.
 pub fn kore(sh: &Shell) -> Result<PathBuf> {
     cmd!(sh, "cargo build --locked --release -p kore-cli").run()?;
     Ok(target(sh).join("release/kore"))

@@ -34,7 +34,7 @@ impl System {
     pub fn install(self, sh: &Shell) -> Result<PathBuf> {
         let home = sh.current_dir().join(HOME);
         match self {
-            Self::Kore => tools::kore(sh),
+            Self::Kore => crate::dist::kore(sh),
             Self::Postgres => postgres(sh),
             Self::Etcd => {
                 tools::go_build(sh, "compare", "go.etcd.io/etcd/server/v3", &home.join("etcd"))

@@ -14,7 +14,7 @@ use serde_json::Value;
 use xshell::{Shell, cmd};
 
 use self::row::Row;
-use crate::{figures, tools};
+use crate::figures;
 
 /// Run the benchmarks by which Kore is judged, and set the figures beside their targets
 #[derive(clap::Args)]
@@ -70,7 +70,7 @@ impl Args {
 
     /// Round by round, so that a bad spell of the machine's does not fall on one row alone.
     fn measure(&self, sh: &Shell, rows: &[&Row]) -> Result<Vec<Run>> {
-        let kore = self.kore.clone().map_or_else(|| tools::kore(sh), Ok)?;
+        let kore = self.kore.clone().map_or_else(|| crate::dist::kore(sh), Ok)?;
         let run = |row: &&Row| {
             let share = row.share(self.aim);
             let rate = share.map(|share| format!("--rate={:.0}", share * self.capacity as f64));
