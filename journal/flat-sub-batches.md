@@ -19,6 +19,7 @@ An operation's head has its kind, its number, its table or stream, and two sizes
 - The head has 7 bytes, or 15 if any of those is large. At first all had 14. That alone kept the log's size, but left no room for the commands' fixed fields.
 - A condition and the write to its key that follows it are one operation. They are joined only when adjacent, so the order of evaluation, and thus every version, is that of the old form.
 - A version and a TTL are varints. Each is decoded about twice on a replica, which costs less than its bytes would.
+- A chosen ID's lifetime and an add's delta are fixed. As varints they cost a batch with a chosen ID about 2,200 instructions, because the ID is decoded several times on each replica.
 - A generated ID's time of creation is in its digest, and the ID's lock is a hash of the digest. Neither is stored.
 
 The sub-batch's head has a bit for each kind of operation in it, which answers most questions with no pass.

@@ -48,7 +48,7 @@ crate::codec_enums! {
     enum Decision { 0 => Abort {}, 2 => Commit { 0: receipt } }
     enum ExpectRef<'a> { 0 => Absent {}, 1 => Present {}, 2 => Version { 0: version } }
     enum FinalOutcome { 0 => Ok { 0: receipt } }
-    enum IdLifetime { 0 => Generated { created }, 1 => Chosen { keep }, 4 => FirstSent { first_sent, keep } }
+    enum IdLifetime { 0 => Generated { created } }
     enum Item<'a> { 0 => Row { 0: table, 1: row }, 1 => Tombstone { 0: table, 1: key } }
     enum PartResult { 1 => Write { 0: written }, 2 => Event { 0: offset } }
     enum Result<PartResults, AbortReason> { 0 => Ok { 0: results } }

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use kore_model::{Catalog, CopyDate, GeneratedId, RequestId, Timestamp, limits};
 use serde::{Deserialize, Serialize};
+use zerocopy::byteorder::little_endian::{U32, U64};
 use zerocopy::{FromBytes, IntoBytes};
 use zerocopy_derive::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
-
-use crate::codec::{Codec, Reader};
 
 /// A batch's request ID, which the batch locks and writes like any key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,15 +41,25 @@ pub enum IdLifetime {
 struct IdHead {
     digest: [u8; 16],
     fingerprint: [u8; 8],
-    /// The size of the [`IdLifetime`] that follows. A generated ID has none, as its digest has its time.
-    lifetime_bytes: u8,
+    /// Whether a [`StoredLifetime`] follows. A generated ID has none, as its digest has its time.
+    has_lifetime: u8,
+}
+
+/// An [`IdLifetime`]. The fields that its variant lacks are 0.
+#[derive(FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredLifetime {
+    variant: u8,
+    time: U64,
+    keep_seconds: U64,
+    keep_nanos: U32,
 }
 
 /// A [`RequestIdPart`] in a sub-batch's bytes.
 #[derive(Clone, Copy)]
 pub(super) struct StoredId<'a> {
     head: &'a IdHead,
-    lifetime: &'a [u8],
+    lifetime: Option<&'a StoredLifetime>,
 }
 
 impl IdLifetime {
@@ -103,11 +112,11 @@ impl RequestIdPart {
     #[inline]
     pub(super) fn store(&self, out: &mut Vec<u8>) {
         let Self { digest, fingerprint, lifetime } = *self;
-        out.extend_from_slice(IdHead { digest, fingerprint, lifetime_bytes: 0 }.as_bytes());
-        if lifetime != IdLifetime::of_generated(digest) {
-            let start = out.len();
-            lifetime.write(out);
-            out[start - 1] = (out.len() - start) as u8;
+        let has_lifetime = lifetime != IdLifetime::of_generated(digest);
+        let head = IdHead { digest, fingerprint, has_lifetime: has_lifetime.into() };
+        out.extend_from_slice(head.as_bytes());
+        if has_lifetime {
+            out.extend_from_slice(StoredLifetime::new(lifetime).as_bytes());
         }
     }
 }
@@ -116,9 +125,12 @@ impl<'a> StoredId<'a> {
     /// Takes an ID from the start of the bytes.
     #[inline(always)]
     pub fn take(bytes: &mut &'a [u8]) -> Option<Self> {
-        let (head, rest) = IdHead::ref_from_prefix(bytes).ok()?;
-        let lifetime;
-        (lifetime, *bytes) = rest.split_at_checked(head.lifetime_bytes.into())?;
+        let (head, mut lifetime);
+        ((head, *bytes), lifetime) = (IdHead::ref_from_prefix(bytes).ok()?, None);
+        if head.has_lifetime != 0 {
+            let (stored, rest) = StoredLifetime::ref_from_prefix(bytes).ok()?;
+            (lifetime, *bytes) = (Some(stored), rest);
+        }
         Some(Self { head, lifetime })
     }
 
@@ -129,15 +141,39 @@ impl<'a> StoredId<'a> {
 
     #[inline(always)]
     pub fn decode(self) -> Option<RequestIdPart> {
-        #[inline(never)]
-        fn decode_lifetime(bytes: &[u8]) -> Option<IdLifetime> {
-            Reader(bytes).read()
-        }
         let IdHead { digest, fingerprint, .. } = *self.head;
         let lifetime = match self.lifetime {
-            [] => IdLifetime::of_generated(digest),
-            bytes => decode_lifetime(bytes)?,
+            None => IdLifetime::of_generated(digest),
+            Some(stored) => stored.decode()?,
         };
         Some(RequestIdPart { digest, fingerprint, lifetime })
+    }
+}
+
+impl StoredLifetime {
+    fn new(lifetime: IdLifetime) -> Self {
+        let (variant, time, keep) = match lifetime {
+            IdLifetime::Generated { created } => (0, created.0, Duration::ZERO),
+            IdLifetime::Chosen { keep } => (1, 0, keep),
+            IdLifetime::Lookup { created } => (2, created.0, Duration::ZERO),
+            IdLifetime::Dated { keep, date } => (3, date.0, keep),
+            IdLifetime::FirstSent { first_sent, keep } => (4, first_sent.0, keep),
+        };
+        let (keep_seconds, keep_nanos) = (keep.as_secs().into(), keep.subsec_nanos().into());
+        Self { variant, time: time.into(), keep_seconds, keep_nanos }
+    }
+
+    #[inline]
+    fn decode(&self) -> Option<IdLifetime> {
+        let nanos = Some(self.keep_nanos.get()).filter(|&it| it < 1_000_000_000)?;
+        let (time, keep) = (self.time.get(), Duration::new(self.keep_seconds.get(), nanos));
+        Some(match self.variant {
+            0 => IdLifetime::Generated { created: Timestamp(time) },
+            1 => IdLifetime::Chosen { keep },
+            2 => IdLifetime::Lookup { created: Timestamp(time) },
+            3 => IdLifetime::Dated { keep, date: CopyDate(time) },
+            4 => IdLifetime::FirstSent { first_sent: Timestamp(time), keep },
+            _ => return None,
+        })
     }
 }

@@ -10,7 +10,7 @@
 //! | `Put` | table | the row's | \[condition\], value |
 //! | `TtlPut` | table | the row's | \[condition\], TTL in ms, value |
 //! | `Delete` | table | the row's | \[condition\] |
-//! | `Add` | table | the row's | \[condition\], which kind of add, [`Add`] |
+//! | `Add` | table | the row's | \[condition\], [`AddHead`], \[bounds\] |
 //! | `CheckOwner` | table | the row's | owner |
 //! | `CommitOffset` | table | the row's | expected offset, new offset |
 //! | `Event` | stream | the event's | [`Placement`], value |
@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use kore_model::{Add, EventLogId, PartitionId, RaftGroupId, StreamId, StreamPartition, TableId};
 use zerocopy::FromBytes;
-use zerocopy::byteorder::little_endian::{U16, U32};
+use zerocopy::byteorder::little_endian::{I64, U16, U32};
 use zerocopy_derive::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::VALID;
@@ -132,6 +132,15 @@ pub(super) mod tag {
 pub(super) struct Placement {
     pub log: U16,
     pub partition: U16,
+}
+
+/// An add to a counter. If it has a floor or a ceiling, both follow as options.
+#[derive(FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned)]
+#[repr(C)]
+pub(super) struct AddHead {
+    /// Which of the [`ChangeRef`]s that add it is.
+    pub variant: u8,
+    pub delta: I64,
 }
 
 /// A borrowed operation. Each method decodes only what it returns.
@@ -291,7 +300,7 @@ impl<'a> Op<'a> {
                 let ttl = Some(Duration::from_millis(body.read()?));
                 ChangeRef::Put { value: body.0, ttl }
             }
-            OpKind::Add => decode_add(body)?,
+            OpKind::Add => decode_add(body.0)?,
             _ => ChangeRef::Delete,
         })
     }
@@ -355,12 +364,22 @@ impl Placement {
     }
 }
 
+#[inline]
+fn decode_add(body: &[u8]) -> Option<ChangeRef<'static>> {
+    let (&AddHead { variant, delta }, bounds) = AddHead::ref_from_prefix(body).ok()?;
+    let (floor, ceiling) = if bounds.is_empty() { (None, None) } else { decode_bounds(bounds)? };
+    let add = Add { delta: delta.get(), floor, ceiling };
+    match variant {
+        0 => Some(ChangeRef::Add(add)),
+        1 => Some(ChangeRef::Escrow(add)),
+        2 => Some(ChangeRef::ExactEscrow(add)),
+        _ => None,
+    }
+}
+
 #[inline(never)]
-fn decode_add(mut body: Reader) -> Option<ChangeRef<'static>> {
-    let (variant, add): (u32, Add) = body.read()?;
-    [ChangeRef::Add(add), ChangeRef::Escrow(add), ChangeRef::ExactEscrow(add)]
-        .get(variant as usize)
-        .copied()
+fn decode_bounds(bytes: &[u8]) -> Option<(Option<i64>, Option<i64>)> {
+    Reader(bytes).read()
 }
 
 #[inline(never)]

@@ -58,7 +58,7 @@ fn every_part(events: &[Event]) -> Vec<BatchPart<'_>> {
             ChangeRef::Put { value: &LONG, ttl: None },
             ChangeRef::Delete,
             ChangeRef::Add(Add::unbounded(i64::MIN)),
-            ChangeRef::Escrow(BOUNDED),
+            ChangeRef::Escrow(Add { floor: None, ..BOUNDED }),
             ChangeRef::ExactEscrow(BOUNDED),
         ];
         parts.extend(expects.map(|it| BatchPart::Expect(key, it)));
@@ -96,7 +96,8 @@ fn any_header() -> impl Strategy<Value = SubBatchHeader> {
         IdLifetime::Generated { created },
         IdLifetime::Generated { created: Timestamp(1) },
         IdLifetime::Lookup { created },
-        IdLifetime::Chosen { keep },
+        IdLifetime::Chosen { keep: Duration::MAX },
+        IdLifetime::Dated { keep, date: kore_model::CopyDate(7) },
         IdLifetime::FirstSent { first_sent: created, keep },
     ];
     let id = prop::sample::select(lifetimes).prop_map(|lifetime| RequestIdPart {

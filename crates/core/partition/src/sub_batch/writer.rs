@@ -6,7 +6,7 @@ use kore_model::{PartitionId, StreamId, StreamPartition};
 use zerocopy::IntoBytes;
 
 use super::lock_set::LockSet;
-use super::op::{Placement, ShortHead, WideHead, tag};
+use super::op::{AddHead, Placement, ShortHead, WideHead, tag};
 use super::{AddLocking, Head, Kinds, OpKind, SubBatchHeader};
 use crate::codec::Codec;
 use crate::locks::Lock;
@@ -178,7 +178,7 @@ impl<'a> SubBatchWriter<'a> {
         if !has_joined {
             self.begin(kind, 0, number, key, size);
         }
-        let (variant, add): (u32, _) = match change {
+        let (variant, add) = match change {
             ChangeRef::Put { value, ttl } => {
                 if let Some(ttl) = ttl {
                     u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX).write(self.out);
@@ -191,7 +191,10 @@ impl<'a> SubBatchWriter<'a> {
             ChangeRef::Escrow(add) => (1, add),
             ChangeRef::ExactEscrow(add) => (2, add),
         };
-        (variant, add).write(self.out);
+        self.out.extend_from_slice(AddHead { variant, delta: add.delta.into() }.as_bytes());
+        if add.is_bounded() {
+            (add.floor, add.ceiling).write(self.out);
+        }
         has_joined
     }
 
