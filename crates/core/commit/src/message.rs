@@ -74,8 +74,10 @@ impl Message {
             Self::Vote { vote: Vote::Yes { results, .. }, .. } => {
                 (results.read_bytes() == 0).then_some(0)
             }
-            Self::Resolve { decision: Decision::Commit(Some(receipt)), .. }
-            | Self::Decided { result: DecideResult::Final(Ok(receipt)), .. } => {
+            Self::Resolve { decision: Decision::Commit(Some(receipt)), .. } => {
+                (!receipt.has_reads()).then_some(0)
+            }
+            Self::Decided { result: DecideResult::Final(Ok(receipt)), .. } => {
                 receipt.reads.is_empty().then_some(0)
             }
             Self::Vote { vote: Vote::No { .. } | Vote::Duplicate(_), .. }

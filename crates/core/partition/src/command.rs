@@ -5,14 +5,14 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{
-    AbortReason, CutId, RaftGroupId, Receipt, Reservations, Term, TierCommand, Timestamp,
-};
+use kore_model::{AbortReason, CutId, RaftGroupId, Reservations, Term, TierCommand, Timestamp};
 use kore_time::legacy::Retime;
 use kore_time::{Confirm, Leap};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, CommitTime, PartResults, Participants, SnapshotCommand, SubBatch};
+use crate::{
+    Collection, CommitTime, PackedReceipt, PartResults, Participants, SnapshotCommand, SubBatch,
+};
 
 /// Identifies one try at committing a batch. Only the leader that `home` had in `term` can decide
 /// it.
@@ -176,7 +176,7 @@ pub enum Decision {
     AssignOffsets,
     /// The batch has committed: apply the sub-batch and release its locks. The Raft group of the
     /// request ID also gets the receipt to store.
-    Commit(Option<Receipt>),
+    Commit(Option<PackedReceipt>),
     /// The batch's final outcome is an abort: store the reason under the request ID, and drop the
     /// intent. Only the Raft group of the request ID is sent this.
     RecordAbort(AbortReason),

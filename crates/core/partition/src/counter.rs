@@ -9,6 +9,7 @@ use kore_model::{AbortReason, Add, WriteResult};
 
 use crate::evaluate::EvalError;
 use crate::locks::{LockMode, LockTarget};
+use crate::table::RowRef;
 use crate::{KeyRef, RaftGroupState, rare};
 
 /// What the adds that have voted on a counter, and are not yet applied, may make of it.
@@ -27,6 +28,11 @@ pub(crate) fn parse(value: &[u8]) -> Option<i64> {
     str::from_utf8(value).ok()?.parse().ok()
 }
 
+/// A counter's value, which is 0 for an absent row, or `None` if the value is not a number.
+pub(crate) fn value_of(row: Option<RowRef>) -> Option<i64> {
+    row.map_or(Some(0), |row| parse(row.value))
+}
+
 impl RaftGroupState {
     /// Evaluates an add that holds its key's lock exclusively, and so knows the sum.
     pub(crate) fn evaluate_exclusive_add(
@@ -35,7 +41,7 @@ impl RaftGroupState {
         key: KeyRef,
         add: &Add,
     ) -> Result<WriteResult, EvalError> {
-        let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
+        let current = value_of(self.row(key)).ok_or(AbortReason::NotACounter { write })?;
         let value =
             current.checked_add(add.delta).ok_or(AbortReason::Overflow { write, current })?;
         if !add.bounds().contains(&value) {
@@ -67,7 +73,7 @@ impl RaftGroupState {
         key: KeyRef,
         add: &Add,
     ) -> Result<WriteResult, EvalError> {
-        let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
+        let current = value_of(self.row(key)).ok_or(AbortReason::NotACounter { write })?;
         let pending = self.pending_adds(key, current);
         if !pending.is_empty && pending.could_overflow(add.delta) {
             rare!("pending adds could overflow");
@@ -91,11 +97,6 @@ impl RaftGroupState {
             return Err(EvalError::Conflict);
         }
         Ok(WriteResult::Added)
-    }
-
-    /// The counter's value, which is 0 for an absent row, or `None` if the value is not a number.
-    pub(crate) fn counter(&self, key: KeyRef) -> Option<i64> {
-        self.row(key).map_or(Some(0), |row| parse(row.value))
     }
 
     fn pending_adds(&self, key: KeyRef, current: i64) -> PendingAdds {

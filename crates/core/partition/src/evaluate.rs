@@ -24,7 +24,8 @@ use crate::sub_batch::{Kinds, Op, OpKind, SubBatchRef};
 use crate::table::RowRef;
 use crate::time::is_of_producers;
 use crate::{
-    BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, RaftGroupState, RequestIdPart, rare,
+    BatchPart, Duplicate, IdLifetime, KeyRef, PartResults, RaftGroupState, RequestIdPart, counter,
+    rare,
 };
 
 /// Why a sub-batch cannot be applied.
@@ -42,14 +43,15 @@ pub(crate) enum EvalError {
 
 impl RaftGroupState {
     /// Checks the sub-batch's conditions, and returns the results of its reads and writes. The only
-    /// rows that it changes are expired ones, which it deletes. Its request ID must have no stored duplicate.
+    /// rows that it changes are expired ones, which it deletes. Its request ID, `id`, must have no stored duplicate.
     #[inline(always)]
     pub(crate) fn evaluate(
         &mut self,
+        id: Option<&RequestIdPart>,
         sub_batch: &SubBatchRef,
         precheck: Precheck,
     ) -> Result<PartResults, EvalError> {
-        if let Some(id) = sub_batch.id() {
+        if let Some(&id) = id {
             self.check_id(id)?;
         }
         if !self.dropped.is_empty() && self.meets_drop(sub_batch) {
@@ -292,6 +294,18 @@ impl RaftGroupState {
         }
     }
 
+    /// The sum that an add leaves, and the expiry that its row keeps under the new `version`.
+    #[inline(never)]
+    fn sum_of(&mut self, key: KeyRef, delta: i64, version: Version) -> (i64, Option<Timestamp>) {
+        let row = self.row(key);
+        let sum = counter::value_of(row).and_then(|current| current.checked_add(delta));
+        let expiry = row.and_then(|row| row.expiry());
+        if let Some((expires, old)) = expiry {
+            self.delays.note_add(expires, old, version);
+        }
+        (sum.expect("the add was evaluated"), expiry.map(|(expires, _)| expires))
+    }
+
     #[inline(always)]
     fn write(
         &mut self,
@@ -300,7 +314,7 @@ impl RaftGroupState {
         version: Version,
         ttl_start: Option<Timestamp>,
     ) {
-        let sum;
+        let mut sum = itoa::Buffer::new();
         let (value, expires) = match change {
             ChangeRef::Put { value, ttl: None } => (value, None),
             ChangeRef::Put { value, ttl: Some(ttl) } => {
@@ -312,13 +326,8 @@ impl RaftGroupState {
                 (value, Some(start + ttl))
             }
             ChangeRef::Add(add) | ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add) => {
-                let value = self.counter(key).and_then(|current| current.checked_add(add.delta));
-                sum = value.expect("the add was evaluated").to_string();
-                let expiry = self.row(key).and_then(|row| row.expiry());
-                if let Some((expires, old)) = expiry {
-                    self.delays.note_add(expires, old, version);
-                }
-                (sum.as_bytes(), expiry.map(|(expires, _)| expires))
+                let (value, expires) = self.sum_of(key, add.delta, version);
+                (sum.format(value).as_bytes(), expires)
             }
             ChangeRef::Delete => {
                 if self.table_mut(key.table).delete(key.bytes) {

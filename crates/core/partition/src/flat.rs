@@ -20,14 +20,17 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use zerocopy_derive::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::{
-    ApplyPosition, Attempt, CommitTime, Decision, PartResults, Participant, PlainWrites, Priority,
-    SessionId,
+    ApplyPosition, Attempt, CommitTime, Decision, PackedReceipt, PartResults, Participant,
+    PlainWrites, Priority, SessionId,
 };
 
 pub(crate) const PREPARE: u8 = 0x80;
 pub(crate) const DECIDE: u8 = 0x81;
 pub(crate) const RESOLVE: u8 = 0x82;
 pub(crate) const FORGET: u8 = 0x83;
+
+/// How postcard begins a [`Decision::Commit`] that has a receipt.
+const WITH_RECEIPT: [u8; 2] = [2, 1];
 
 // The flags of any command.
 const HAS_SESSION: u8 = 1;
@@ -264,8 +267,15 @@ impl ResolveCommand<'_> {
         if let Some(CommitTime(time)) = committed {
             put(Time::new(time), out);
         }
-        if has_tail {
-            write_tail(decision, out);
+        match decision {
+            Decision::Commit(None) => {}
+            Decision::Commit(Some(receipt)) => {
+                let receipt = receipt.receipt_bytes();
+                put(length(WITH_RECEIPT.len() + receipt.len()), out);
+                put(WITH_RECEIPT, out);
+                out.extend_from_slice(receipt);
+            }
+            _ => write_tail(decision, out),
         }
     }
 
@@ -284,7 +294,13 @@ impl ResolveCommand<'_> {
     /// Returns `None` if it is malformed.
     #[inline(always)]
     pub fn decision(&self) -> Option<Decision> {
-        if self.is_plain() { Some(Decision::Commit(None)) } else { read_tail(self.tail) }
+        if self.is_plain() {
+            return Some(Decision::Commit(None));
+        }
+        match self.tail.strip_prefix(&WITH_RECEIPT) {
+            Some(receipt) => Some(Decision::Commit(Some(PackedReceipt::checked(receipt)?))),
+            None => read_tail(self.tail),
+        }
     }
 }
 
@@ -553,6 +569,7 @@ fn join(low: U32, high: U32) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use kore_model::{Receipt, Version, WriteResult};
     use proptest::prelude::*;
 
     use super::*;
@@ -613,11 +630,14 @@ mod tests {
             prop_assert!(read.voters.iter().map(Voter::participant).eq(participant));
             prop_assert_eq!(read.votes(), Some(votes));
 
-            let decision = if one { Decision::Commit(None) } else { Decision::Abort };
+            let receipt = Receipt { writes: vec![WriteResult::Version(Version(time))], ..Receipt::default() };
+            let receipt = first.map(|_| PackedReceipt::from(&receipt));
+            let decision = if one { Decision::Commit(receipt) } else { Decision::Abort };
             let committed = other.then_some(CommitTime(Timestamp(time)));
             ResolveCommand::write(attempt, position, &decision, committed, resolved);
             let BatchCommand::Resolve(read) = read_whole(resolved) else { panic!("another kind") };
             prop_assert_eq!((read.attempt, read.position, read.committed), (attempt, position, committed));
+            prop_assert!(read.is_plain() || read.tail == postcard::to_stdvec(&decision).unwrap());
             prop_assert_eq!(read.decision(), Some(decision));
 
             let forget = ForgetCommand { first: attempt, below: attempt.sequence.saturating_add(time >> 16) };

@@ -16,8 +16,8 @@ use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::txn_record::Phase;
 use crate::{
-    ApplyOutput, Attempt, DecideCommand, DecideResult, Duplicate, PartResults, Participants,
-    RaftGroupCommand, RaftGroupState, TxnRecord, Vote, Voter,
+    ApplyOutput, Attempt, DecideCommand, DecideResult, Duplicate, PackedReceipt, PartResults,
+    Participants, RaftGroupCommand, RaftGroupState, TxnRecord, Vote, Voter,
 };
 
 impl RaftGroupState {
@@ -70,7 +70,7 @@ impl RaftGroupState {
                 return ends(self.decide_against(decide, reserved, sub_batch, error));
             }
         };
-        let own = match self.evaluate(sub_batch, self.precheck(sub_batch)) {
+        let own = match self.evaluate(id.as_ref(), sub_batch, self.precheck(sub_batch)) {
             Ok(own) => own,
             Err(error) => return ends(self.decide_against(decide, reserved, sub_batch, error)),
         };
@@ -100,7 +100,9 @@ impl RaftGroupState {
         own.discard();
         results.sort();
         if !participants.is_empty() {
-            let phase = Phase::Resolving(has_id.then(|| Ok(results.receipt()).into()));
+            let phase = Phase::Resolving(
+                has_id.then(|| Ok(PackedReceipt::of_outcome(results.pack())).into()),
+            );
             let record = TxnRecord { participants, phase, committed: Some(self.commit_time()) };
             self.insert_record(attempt, record);
         }

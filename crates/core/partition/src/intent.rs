@@ -259,9 +259,10 @@ impl RaftGroupState {
                 out.push(ApplyOutput::Decided { attempt, result: DecideResult::Reserved });
             } else {
                 rare!("a queued prepare got its locks");
-                let evaluated = match sub_batch.id().and_then(|id| self.judge_id(&id)) {
+                let request_id = sub_batch.id();
+                let evaluated = match request_id.and_then(|id| self.judge_id(&id)) {
                     Some(duplicate) => Err(duplicate.into()),
-                    None => self.evaluate(sub_batch, self.precheck(sub_batch)),
+                    None => self.evaluate(request_id.as_ref(), sub_batch, self.precheck(sub_batch)),
                 };
                 let vote = match evaluated {
                     Ok(results) => self.vote_after_waiting(id, results),

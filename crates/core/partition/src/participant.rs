@@ -48,7 +48,8 @@ impl RaftGroupState {
         if precheck.depends_on_time(sub_batch) && !prepare.is_checked {
             return Prepared::Refused(Vote::Conflict.into());
         }
-        if let Some(id) = &sub_batch.id()
+        let request_id = sub_batch.id();
+        if let Some(id) = &request_id
             && let Some(duplicate) = self.judge_id(id)
         {
             let is_settled = self.is_settled(id, &duplicate);
@@ -69,7 +70,7 @@ impl RaftGroupState {
                 sub_batch,
             ));
         }
-        let results = match self.evaluate(sub_batch, precheck) {
+        let results = match self.evaluate(request_id.as_ref(), sub_batch, precheck) {
             Ok(results) => results,
             Err(error) => {
                 let id = self.enqueue((attempt, position), priority, ttl_start, sub_batch);
@@ -158,9 +159,10 @@ impl RaftGroupState {
         // No step is left, unless an old disk has lost some that home was told of.
         while !self.apply_intent(&intent, sub_batch, out) {}
         self.spares.results.clear();
-        if sub_batch.has_id() {
-            let receipt = receipt.clone().expect("the ID's partition is told the outcome");
-            self.finish_intent(&intent, &Ok(receipt));
+        if let Some(id) = &sub_batch.id() {
+            let receipt = receipt.as_ref().expect("the ID's partition is told the outcome");
+            self.note_start();
+            self.request_ids.remember(id, receipt.outcome_bytes(), self.time_bounds);
         }
         intent.discard();
         Some(Ack::Resolved)
@@ -405,7 +407,7 @@ mod tests {
             if assigns_offsets {
                 assert!(matches!(resolve(Decision::AssignOffsets), Some(Ack::OffsetsAssigned(_))));
             }
-            let commit = Decision::Commit(Some(Default::default()));
+            let commit = Decision::Commit(Some((&kore_model::Receipt::default()).into()));
             assert!(matches!(resolve(commit), Some(Ack::Resolved)));
             assert!(!state.intents.has_locks() && state.tears.count == 1);
             assert!(state.duplicate(&id).is_some(), "a retry would run again");

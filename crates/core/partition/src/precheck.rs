@@ -45,7 +45,11 @@ impl RaftGroupState {
         let mut found = Precheck::default();
         for op in sub_batch.ops() {
             if op.has_condition() || op.is(OBSERVERS) {
-                let row = self.row(op.key());
+                let key = op.key();
+                let row = self.tables.get(&key.table).and_then(
+                    #[inline(always)]
+                    |rows| rows.get(key.bytes),
+                );
                 found.meets_ttl |= row.is_some_and(|row| row.expires.is_some());
                 found.fails |= op.condition().is_some_and(|(_, expect)| !expect.holds_for(row));
             }

@@ -1,8 +1,8 @@
 //! Asks for the memory that commands will read, before they are applied.
 //!
-//! A Resolve waits for memory six times in a row: for the index of intents, the intent, its sub-batch, the table's
-//! index, the page and the row. Those waits overlap if several commands take each step together. Nothing here changes
-//! any state. See `journal/apply-path.md`.
+//! A lookup waits for memory three times in a row: for the table's index, the page and the row. A Resolve first waits for
+//! its intent and its sub-batch. Those waits overlap if several commands take each step together. Nothing here changes
+//! any state. See `journal/apply-path.md` and `journal/flat-commands.md`.
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use crate::{BatchCommand, KeyRef, RaftGroupState, RowKey};
 
 /// How many commands, or expired rows, take each step together.
 pub(crate) const PREFETCH_MAX: usize = 32;
-/// More rows or locks than this would push each other out of the nearest cache, so the rest are left out.
+/// More rows than this would push each other out of the nearest cache, so the rest are left out.
 pub(crate) const LOOKUPS_MAX: usize = 96;
 
 type Rows<'a> = ArrayVec<(&'a Table, KeyHash), LOOKUPS_MAX>;
@@ -39,42 +39,48 @@ impl RaftGroupState {
                 BatchCommand::Forget(_) => continue,
             };
             if let Some(sub_batch) = &SubBatchRef::open(sub_batch, buffer) {
-                self.prefetch_indexes(sub_batch, &mut rows);
+                self.prefetch_indexes(sub_batch, |row| rows.try_push(row).is_ok());
             }
         }
         let sub_batches = intents.iter().map(|&id| &self.intents[id].sub_batch);
         sub_batches.clone().for_each(|sub_batch| sub_batch.prefetch());
-        sub_batches.for_each(|sub_batch| self.prefetch_indexes(&sub_batch.open(), &mut rows));
         Table::prefetch_rows(rows.iter().copied());
+        // A Resolve's rows were fetched for its Prepare, and to fetch them again gained no time.
+        sub_batches.for_each(|it| self.prefetch_indexes(&it.open(), |_| true));
         commands.len()
     }
 
     /// Prefetches the rows that these gets are about to read.
     pub fn prefetch_gets<'a>(&self, keys: impl Iterator<Item = &'a RowKey>) {
         let mut rows = Rows::new();
-        keys.take(LOOKUPS_MAX).for_each(|key| _ = self.prefetch_row_index(key.into(), &mut rows));
+        rows.extend(keys.take(LOOKUPS_MAX).filter_map(|key| self.prefetch_row_index(key.into())));
         Table::prefetch_rows(rows.iter().copied());
     }
 
+    /// Gives `keep` each row's table and hash, until that has no room.
     #[inline(always)]
-    fn prefetch_indexes<'a>(&'a self, sub_batch: &SubBatchRef, rows: &mut Rows<'a>) {
-        if let Some(id) = &sub_batch.id() {
-            self.request_ids.prefetch(id);
+    fn prefetch_indexes<'a>(
+        &'a self,
+        sub_batch: &SubBatchRef,
+        mut keep: impl FnMut((&'a Table, KeyHash)) -> bool,
+    ) {
+        if let Some((digest, is_generated)) = sub_batch.id_digest() {
+            self.request_ids.prefetch(digest, is_generated);
         }
         if sub_batch.kinds() == Kinds::EVENT {
             return;
         }
-        for op in sub_batch.ops() {
-            if !op.is_on_row() || self.prefetch_row_index(op.key(), rows).is_none() {
+        for op in sub_batch.ops().take(LOOKUPS_MAX) {
+            if !op.is_on_row() || !self.prefetch_row_index(op.key()).is_some_and(&mut keep) {
                 break;
             }
         }
     }
 
     #[inline(always)]
-    fn prefetch_row_index<'a>(&'a self, key: KeyRef, rows: &mut Rows<'a>) -> Option<()> {
+    fn prefetch_row_index(&self, key: KeyRef) -> Option<(&Table, KeyHash)> {
         let table = self.tables.get(&key.table)?;
-        rows.try_push((table, table.prefetch_index(key.bytes))).ok()
+        Some((table, table.prefetch_index(key.bytes)))
     }
 }
 

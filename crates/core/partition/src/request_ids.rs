@@ -17,7 +17,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use itertools::Itertools;
 use kore_model::forgetting::{Forget, ForgetOrder};
-use kore_model::{AbortReason, FinalOutcome, FoundState, Timestamp, limits};
+use kore_model::{AbortReason, FinalOutcome, FoundState, GeneratedId, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -101,7 +101,7 @@ pub(crate) struct StoredOutcome {
 }
 
 /// An encoded [`FinalOutcome`].
-type PackedOutcome = SmallVec<[u8; INLINE_BYTES]>;
+pub(crate) type PackedOutcome = SmallVec<[u8; INLINE_BYTES]>;
 
 /// A change to the request IDs that the next checkpoint must write.
 #[derive(Debug, Serialize, Deserialize)]
@@ -302,14 +302,15 @@ impl RequestIds {
         (until, stored)
     }
 
-    pub fn prefetch(&self, id: &RequestIdPart) {
-        let IdLifetime::Generated { created } = id.lifetime else {
-            return self.chosen.prefetch(self.chosen.hash(u128::from_ne_bytes(id.digest)));
-        };
+    pub fn prefetch(&self, digest: &Digest, is_generated: bool) {
+        if !is_generated {
+            return self.chosen.prefetch(self.chosen.hash(u128::from_ne_bytes(*digest)));
+        }
+        let created = GeneratedId(u128::from_be_bytes(*digest)).created();
         if let Some(TimeBucket { index, .. }) =
             self.buckets.get(&BucketKey::after(created + self.window))
         {
-            index.prefetch(index.hash(u128::from_ne_bytes(id.digest)));
+            index.prefetch(index.hash(u128::from_ne_bytes(*digest)));
         }
     }
 

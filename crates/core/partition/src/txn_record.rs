@@ -4,11 +4,11 @@
 //! This is presumed abort. An attempt with no record either has not committed, or has been applied
 //! everywhere and forgotten. In both cases, an intent that still asks about it must be aborted.
 
-use kore_model::{FinalOutcome, RaftGroupId};
+use kore_model::{AbortReason, FinalOutcome, RaftGroupId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ApplyPosition, CommitTime, Decision, PartResults};
+use crate::{ApplyPosition, CommitTime, Decision, PackedReceipt, PartResults};
 
 /// The participants of one attempt.
 pub type Participants = SmallVec<[Participant; 2]>;
@@ -42,7 +42,7 @@ pub(crate) enum Phase {
     AwaitingOffsets(Box<PartResults>),
     /// The batch has its final outcome. The record keeps that only if a participant must store it
     /// under the request ID.
-    Resolving(Option<Box<FinalOutcome>>),
+    Resolving(Option<Box<Result<PackedReceipt, AbortReason>>>),
 }
 
 impl TxnRecord {
@@ -57,7 +57,9 @@ impl TxnRecord {
             participants.retain(|participant| participant.has_id);
         }
         let kept = participants.iter().any(|participant| participant.has_id);
-        let phase = Phase::Resolving(kept.then(|| outcome.clone().into()));
+        let phase = Phase::Resolving(kept.then(|| {
+            Box::new(outcome.as_ref().map(PackedReceipt::from).map_err(AbortReason::clone))
+        }));
         Self { participants, phase, committed }
     }
 

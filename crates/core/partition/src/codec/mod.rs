@@ -140,31 +140,6 @@ impl Codec<'_> for bytes::Bytes {
     }
 }
 
-impl<'a, T: Codec<'a>> Codec<'a> for Box<T> {
-    #[inline]
-    fn read(from: &mut Reader<'a>) -> Option<Self> {
-        from.read().map(Self::new)
-    }
-
-    #[inline]
-    fn write(&self, out: &mut Vec<u8>) {
-        T::write(self, out);
-    }
-}
-
-/// As `serde_bytes` has it, with its length.
-impl<const N: usize> Codec<'_> for [u8; N] {
-    #[inline(always)]
-    fn read(from: &mut Reader) -> Option<Self> {
-        from.read::<&[u8]>()?.try_into().ok()
-    }
-
-    #[inline(always)]
-    fn write(&self, out: &mut Vec<u8>) {
-        self.as_slice().write(out);
-    }
-}
-
 impl Codec<'_> for Duration {
     #[inline(always)]
     fn read(from: &mut Reader) -> Option<Self> {

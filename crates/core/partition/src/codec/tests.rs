@@ -10,7 +10,7 @@ use super::*;
 use crate::checkpoint::Item;
 use crate::part::ExpectRef;
 use crate::table::RowRef;
-use crate::{Ack, RequestIdPart, Vote};
+use crate::{DecideResult, IdLifetime};
 
 fn compare<'a, T: Codec<'a> + Debug + Deserialize<'a> + Serialize>(bytes: &'a [u8]) {
     let (mut ours, mut derived) = (Reader(bytes), Reader(bytes));
@@ -33,11 +33,11 @@ proptest! {
         rest in prop::collection::vec(prop_oneof![12 => 0..2u8, 3 => 0..5u8, 2 => any::<u8>()], 0..48),
     ) {
         compare::<(ExpectRef, kore_model::Add)>(&rest);
-        compare::<(Vote, Ack)>(&rest);
+        compare::<DecideResult>(&rest);
         compare::<(RowRef, Duration)>(&rest);
         compare::<Item>(&rest);
         compare::<FinalOutcome>(&rest);
-        compare::<RequestIdPart>(&[&[16; 17][..], &[8; 9], &rest].concat());
+        compare::<IdLifetime>(&rest);
     }
 
     #[test]

@@ -140,6 +140,11 @@ impl<'a> StoredId<'a> {
     }
 
     #[inline(always)]
+    pub fn is_generated(self) -> bool {
+        self.lifetime.is_empty()
+    }
+
+    #[inline(always)]
     pub fn decode(self) -> Option<RequestIdPart> {
         let IdHead { digest, fingerprint, .. } = *self.head;
         let lifetime = match self.lifetime {

@@ -276,6 +276,12 @@ impl<'a> SubBatchRef<'a> {
         Some(self.id?.decode().expect(VALID))
     }
 
+    /// The digest of its request ID, and whether that is a generated one. This decodes nothing.
+    #[inline(always)]
+    pub(crate) fn id_digest(&self) -> Option<(&'a [u8; 16], bool)> {
+        Some((self.id?.digest(), self.id?.is_generated()))
+    }
+
     /// The most that the whole batch may read.
     #[inline(always)]
     pub fn read_bytes_max(&self) -> usize {
