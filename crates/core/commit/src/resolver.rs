@@ -210,7 +210,7 @@ impl Resolver {
 
     fn take_over_remote_records<C>(&mut self, cx: &mut TxnContext<C>) {
         let earlier = take(&mut self.remote);
-        self.remote.extend(cx.state.recorded_in_any_order().filter(|it| it.is_remote()));
+        self.remote.extend(cx.state.recorded().filter(|it| it.is_remote()));
         let is_abandoned = |it: &Attempt| earlier.contains(it) && !self.rounds.contains_key(it);
         let mut abandoned: Vec<_> = self.remote.iter().copied().filter(is_abandoned).collect();
         abandoned.sort_unstable();

@@ -8,14 +8,13 @@ use kore_model::{Term, Timestamp};
 use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    ApplyOutput, BatchCommand, Decide, DecideCommand, DecideResult, Decision, ForgetCommand,
-    PartResults, PrepareCommand, RaftGroupCommand, RaftGroupState, ResolveCommand, TimeBounds,
-    epoch, flat,
+    ApplyOutput, BatchCommand, DecideCommand, DecideResult, Decision, ForgetCommand, PartResults,
+    PrepareCommand, RaftGroupCommand, RaftGroupState, ResolveCommand, TimeBounds, epoch, flat,
 };
 
 /// The time bounds have a fixed size, so that they can be filled in last.
 const TIME_BOUNDS_BYTES: usize = 16;
-/// Enough for a typical command, not counting its sub-batch.
+/// Enough for a typical rare command.
 const COMMAND_BYTES: usize = 64;
 pub(crate) const MALFORMED: postcard::Error = postcard::Error::DeserializeBadEncoding;
 
@@ -33,12 +32,7 @@ pub struct EntryBuilder(Vec<u8>);
 
 impl EntryBuilder {
     pub fn new(first: &RaftGroupCommand) -> Self {
-        Self::with_capacity(first, 0)
-    }
-
-    /// Like [`Self::new`], for an entry that is expected to reach this size.
-    pub fn with_capacity(first: &RaftGroupCommand, bytes: usize) -> Self {
-        let mut builder = Self::empty(bytes.max(TIME_BOUNDS_BYTES + estimated_bytes(first)));
+        let mut builder = Self::empty(TIME_BOUNDS_BYTES + COMMAND_BYTES);
         builder.push(first);
         builder
     }
@@ -57,7 +51,6 @@ impl EntryBuilder {
     }
 
     pub fn push(&mut self, command: &RaftGroupCommand) {
-        self.0.reserve(estimated_bytes(command));
         command.append_to(&mut self.0);
     }
 
@@ -374,15 +367,5 @@ impl Observer<'_> {
     #[inline(never)]
     fn show_outputs(&mut self, state: &RaftGroupState) {
         self.outputs.drain(..).for_each(|output| (self.observe)(output, state));
-    }
-}
-
-fn estimated_bytes(command: &RaftGroupCommand) -> usize {
-    match command {
-        RaftGroupCommand::Prepare { sub_batch, .. }
-        | RaftGroupCommand::TtlPrepare { sub_batch, .. }
-        | RaftGroupCommand::UncheckedPrepare { sub_batch, .. }
-        | RaftGroupCommand::Decide(Decide { sub_batch, .. }) => COMMAND_BYTES + sub_batch.len(),
-        _ => COMMAND_BYTES,
     }
 }

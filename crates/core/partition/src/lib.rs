@@ -6,8 +6,8 @@
 //! leads. `kore_commit` is the leader's half of the commit protocol, and `docs/commit.md` describes
 //! the whole.
 //!
-//! Start with [`RaftGroupCommand`], which is what the log holds, and [`RaftGroupState::apply`]. `home`
-//! applies a Decide, and `participant` applies a Prepare and a Resolve.
+//! The log holds [`BatchCommand`]s and, for all that is rare, [`RaftGroupCommand`]s. Start with those and with
+//! [`RaftGroupState::apply`]. `home` applies a Decide, and `participant` applies a Prepare and a Resolve.
 
 mod accepted_gaps;
 mod changes;

@@ -183,11 +183,6 @@ impl RaftGroupState {
         self.records.iter().map(|(attempt, _)| attempt)
     }
 
-    /// Like [`Self::recorded`], but cheaper. The order differs between replicas.
-    pub fn recorded_in_any_order(&self) -> impl Iterator<Item = Attempt> {
-        self.recorded()
-    }
-
     pub fn next_offsets(&self) -> &EndOffsets {
         &self.next_offsets
     }

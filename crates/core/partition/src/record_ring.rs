@@ -15,7 +15,7 @@ const SPARE_RECORDS: usize = 256;
 pub(crate) struct Records {
     /// They are in the order of their sessions. Some may be empty.
     rings: Vec<Ring>,
-    /// The key of each, apart from the rings so that a search reads little.
+    /// The key of each ring, apart from the rings so that a search reads little.
     sessions: Vec<u128>,
 }
 

@@ -17,24 +17,11 @@ use serde::{Deserialize, Serialize};
 use crate::intent::{Intent, IntentState};
 use crate::table::Expiry;
 use crate::time::is_of_producers;
-use crate::{
-    ApplyPosition, Attempt, BatchPart, ChangeRef, Decision, Kinds, Priority, RaftGroupCommand,
-    RaftGroupState, ResolveCommand, SubBatch, Vote,
-};
+use crate::{Attempt, BatchPart, ChangeRef, Kinds, RaftGroupState, ResolveCommand, Vote};
 
 /// When home decided a batch. It is an elapsed time, which no setting of the clocks changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommitTime(pub(crate) Timestamp);
-
-impl RaftGroupCommand {
-    /// The command that prepares this sub-batch.
-    pub fn prepare(attempt: Attempt, priority: Priority, sub_batch: SubBatch) -> Self {
-        match sub_batch.open().begins_ttl() {
-            true => Self::TtlPrepare { attempt, priority, sub_batch, is_checked: true },
-            false => Self::Prepare { attempt, priority, sub_batch },
-        }
-    }
-}
 
 impl crate::SubBatchRef<'_> {
     /// Whether it puts a row whose TTL counts from the commit.
@@ -49,22 +36,6 @@ impl RaftGroupState {
     /// Whether the attempt has an intent whose vote begins a TTL.
     pub fn begins_ttl(&self, attempt: Attempt) -> bool {
         self.intents.get(attempt).is_some_and(|intent| intent.ttl_start.is_some())
-    }
-
-    /// The command that applies home's decision here.
-    pub fn resolve_command(
-        &self,
-        attempt: Attempt,
-        position: Option<ApplyPosition>,
-        decision: Decision,
-        committed: Option<CommitTime>,
-    ) -> RaftGroupCommand {
-        match committed.filter(|_| self.begins_ttl(attempt)) {
-            Some(committed) => {
-                RaftGroupCommand::TtlResolve { attempt, position, decision, committed }
-            }
-            None => RaftGroupCommand::Resolve { attempt, position, decision },
-        }
     }
 
     /// The time of a Decide in the entry that is being applied.

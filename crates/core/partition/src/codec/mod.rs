@@ -1,4 +1,5 @@
-//! Reads and writes postcard's encoding in place, for the types that every batch has.
+//! Reads and writes postcard's encoding in place, for the types that are hot and have no fixed layout: Raft's messages, a
+//! checkpoint's rows, receipts and the bodies of operations.
 //!
 //! Serde's derived code takes several times as many instructions. The types keep their derives, which
 //! define the format and handle the rare variants, and tests compare the two. See `journal/apply-path.md`.

@@ -79,10 +79,13 @@ fn finish_decided(all: &mut [InFlight], attempt: Attempt) {
         for voter in &record.participants {
             let decision = record.decision(voter.group, voter.position);
             let position = Some(voter.position);
-            let voter = of(all, voter.group);
-            let resolve =
-                voter.state.resolve_command(attempt, position, decision, record.committed);
-            offsets.merge(&voter.run(resolve));
+            let resolve = match record.committed {
+                Some(committed) => {
+                    RaftGroupCommand::TtlResolve { attempt, position, decision, committed }
+                }
+                None => RaftGroupCommand::Resolve { attempt, position, decision },
+            };
+            offsets.merge(&of(all, voter.group).run(resolve));
         }
         of(all, attempt.home).run(match record.is_awaiting_offsets() {
             true => RaftGroupCommand::Complete { attempt, offsets },

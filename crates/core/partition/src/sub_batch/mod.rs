@@ -319,36 +319,6 @@ impl<'a> SubBatchRef<'a> {
         self.ops().flat_map(Op::parts).flatten()
     }
 
-    /// Like [`Self::parts`], but several times as fast if `visit` is inlined, because each kind of part
-    /// then goes from its bytes straight to its own code.
-    #[inline(always)]
-    pub fn for_each_part(&self, mut visit: impl FnMut(u32, &BatchPart<'a>)) {
-        self.try_for_each_part(
-            #[inline(always)]
-            |number, part| {
-                visit(number, part);
-                Some(())
-            },
-        );
-    }
-
-    /// The same, but it stops with `None` if `visit` returns that.
-    #[inline(always)]
-    pub fn try_for_each_part(
-        &self,
-        mut visit: impl FnMut(u32, &BatchPart<'a>) -> Option<()>,
-    ) -> Option<()> {
-        for op in self.ops() {
-            if let Some((number, expect)) = op.condition() {
-                visit(number, &BatchPart::Expect(op.key(), expect))?;
-            }
-            if let Some(part) = op.part() {
-                visit(op.number(), &part)?;
-            }
-        }
-        Some(())
-    }
-
     /// An owned sub-batch. It keeps the whole buffer alive, or is a copy if there is none.
     #[inline(always)]
     pub fn to_shared(self) -> SubBatch {
