@@ -60,6 +60,10 @@ pub(crate) enum LocalMessage {
     NearLimit(NodeId, Pressure),
     /// The nodes that are demoted for being slow, among this node and its neighbours.
     SlowNodes(Vec<NodeId>),
+    /// This node's own work fills its link, or has ceased to.
+    Overloaded(bool),
+    /// Tells a shard to hand over its leadership of this group.
+    ShedLeader(RaftGroupId),
     /// The round trip to the nearest neighbour has changed.
     RoundTrip(Duration),
     /// No neighbour's heartbeats reach this node, or some do again.
@@ -80,6 +84,8 @@ pub(crate) enum LocalMessage {
         work: u64,
         logged_bytes: u64,
         backup_log_bytes: usize,
+        /// While the node is overloaded, the groups that the shard leads.
+        led: Vec<LedGroup>,
     },
     /// Tells all shards that the node counts as catching up until this instant.
     CatchingUp(Instant),
@@ -112,6 +118,15 @@ pub(crate) enum LocalMessage {
         shard: WorkerId,
         map_version: u64,
     },
+}
+
+/// A group that a shard leads. Colder groups sort first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LedGroup {
+    pub load: usize,
+    pub group: RaftGroupId,
+    /// Whether another replica has room to lead it.
+    pub has_heir: bool,
 }
 
 /// What the node knows of its disk at the start, before it has met any peer.

@@ -94,8 +94,8 @@ pub(crate) enum Eligibility {
     NearDiskLimit,
     /// Its node is much slower than its peers.
     Slow,
-    /// Its node is catching up, or its shard is loading other groups. It keeps the groups that
-    /// it leads, but is given no more.
+    /// Its node is catching up or overloaded, or its shard is loading other groups. It is given no
+    /// more groups to lead.
     Loading,
     Eligible,
 }

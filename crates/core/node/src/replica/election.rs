@@ -149,11 +149,12 @@ impl RaftGroup {
     /// spread over several nodes. Slow nodes come last.
     pub(super) fn election_priority(&self, cx: &Context) -> Vec<NodeId> {
         let mut nodes = cx.replicas(self.group).to_vec();
-        // Preferred leaders are assigned round-robin, so this differs between one node's
-        // Raft groups.
-        let rotation = self.group.data_group().map_or(0, |it| it.0 as usize / nodes.len().max(1));
+        // The group's rank among those that have the same preferred leader.
+        let earlier = self.group.data_group().map_or(0, |it| it.0 as usize);
+        let earlier = cx.state.map.placements.iter().take(earlier);
+        let rank = earlier.filter(|it| it.replicas.first() == nodes.first()).count();
         if let Some(successors @ [_, ..]) = nodes.get_mut(1..) {
-            successors.rotate_left(rotation % successors.len());
+            successors.rotate_left(rank % successors.len());
         }
         nodes.sort_by_key(|node| cx.state.health.slow_nodes.contains(node));
         nodes

@@ -107,7 +107,10 @@ impl RaftGroup {
             Eligibility::NearDiskLimit
         } else if cx.state.health.slow_nodes.contains(&cx.id()) {
             Eligibility::Slow
-        } else if cx.state.is_fetching_snapshot || cx.now.instant < cx.state.catching_up_until {
+        } else if cx.state.is_fetching_snapshot
+            || cx.now.instant < cx.state.catching_up_until
+            || cx.state.health.is_overloaded
+        {
             Eligibility::Loading
         } else {
             Eligibility::Eligible
@@ -135,6 +138,19 @@ impl RaftGroup {
             rare!("a leader transferred to a more eligible replica");
             self.begin_transfer(transferee, true);
         }
+    }
+
+    /// Hands the group to a replica that has room for it, if we lead and there is one.
+    pub fn shed_leadership(&mut self, cx: &Context) {
+        if let Some(heir) = self.heir_with_room(cx) {
+            // It is forced, because a log drains slowly over a full link.
+            self.begin_transfer(heir, true);
+        }
+    }
+
+    pub fn heir_with_room(&self, cx: &Context) -> Option<NodeId> {
+        let has_room = |&node: &NodeId| self.eligibility_of(node) == Some(Eligibility::Eligible);
+        self.is_leader().then(|| self.election_priority(cx).into_iter().find(has_room))?
     }
 
     /// Gives leadership back to the preferred leader. Must be called every [`CHECK_TICKS`].

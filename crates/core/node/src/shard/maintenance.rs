@@ -13,7 +13,7 @@ use super::Shard;
 use super::checkpoints::CheckpointPermits;
 use super::raft_group_replica::RaftGroupReplica;
 use crate::context::{Context, Interval};
-use crate::local_message::LocalMessage;
+use crate::local_message::{LedGroup, LocalMessage};
 use crate::replica::RAFT_TICK;
 use crate::state::LogFill;
 use crate::{Effect, TICK, WalPosition};
@@ -99,6 +99,18 @@ impl Shard {
         wal.trim(needs.chain((!self.recovered.is_empty()).then_some(WalPosition(0))), cx.effects);
         cx.state.log_gauge.note_held(held, wal);
         self.maintenance.trimmed = (cx.now.instant, wal.total_bytes());
+    }
+
+    /// The groups of which the system worker may choose one to shed.
+    pub(super) fn led_groups(&self, cx: &Context) -> Vec<LedGroup> {
+        let is_listed =
+            |it: &&RaftGroupReplica| cx.state.health.is_overloaded && it.raft.is_leader();
+        let describe = |it: &RaftGroupReplica| LedGroup {
+            load: it.load,
+            group: it.applier.state.id(),
+            has_heir: it.raft.heir_with_room(cx).is_some(),
+        };
+        self.replicas.iter().filter(is_listed).map(describe).collect()
     }
 
     fn report_largest(&mut self, cx: &mut Context) {

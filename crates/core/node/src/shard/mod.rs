@@ -543,6 +543,9 @@ impl Shard {
                 self.replicas.visit_all(|_| true);
             }
             LocalMessage::Halt => self.is_halting = true,
+            LocalMessage::ShedLeader(group) => {
+                self.with_replica(group.into(), |it| it.raft.shed_leadership(cx))
+            }
             LocalMessage::LoadProbe { sent, .. } => {
                 let logged_bytes = cx.state.wal.written();
                 let (shard, work) = (cx.state.worker, cx.state.work());
@@ -552,6 +555,7 @@ impl Shard {
                     work,
                     logged_bytes,
                     backup_log_bytes: self.replicas.iter().map(|it| it.backup_log.bytes()).sum(),
+                    led: self.led_groups(cx),
                 };
                 cx.send_local(WorkerId::SYSTEM, report);
             }
@@ -563,6 +567,7 @@ impl Shard {
             | LocalMessage::MapCurrent(_)
             | LocalMessage::Met(..)
             | LocalMessage::SlowNodes(_)
+            | LocalMessage::Overloaded(_)
             | LocalMessage::RoundTrip(_)
             | LocalMessage::Unreachable(_)
             | LocalMessage::SiteLease(_)

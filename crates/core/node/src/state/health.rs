@@ -13,6 +13,8 @@ pub(crate) struct PeerHealth {
     pub silent_peers: BTreeSet<NodeId>,
     /// The nodes that are demoted for being slow, among this node and its neighbours.
     pub slow_nodes: Vec<NodeId>,
+    /// This node's own work fills its link, or lately did.
+    pub is_overloaded: bool,
     /// No neighbour's heartbeats reach this node, so clients may not reach it either.
     pub is_unreachable: bool,
     /// The round trip to the nearest neighbour, in whole milliseconds.
@@ -25,6 +27,7 @@ impl PeerHealth {
             LocalMessage::PeerSilent(peer) => _ = self.silent_peers.insert(*peer),
             LocalMessage::PeerHeard(peer) => _ = self.silent_peers.remove(peer),
             LocalMessage::SlowNodes(nodes) => self.slow_nodes.clone_from(nodes),
+            LocalMessage::Overloaded(is_it) => self.is_overloaded = *is_it,
             LocalMessage::Unreachable(is_it) => self.is_unreachable = *is_it,
             LocalMessage::RoundTrip(time) => self.round_trip = *time,
             _ => {}

@@ -4,7 +4,8 @@
 //!   changes that bring other nodes' maps up to date (`map_log`), and whether its own is
 //!   (`map_check`).
 //! - Heartbeats between nodes (`neighbours`), and what they show: a peer that has stopped
-//!   (`failure_detector`), or that this node is slow (`slow_node`).
+//!   (`failure_detector`), that this node is slow (`slow_node`), or that it has too much to do
+//!   (`overload`).
 //! - Cluster time (`clock`), and which nodes are near a limit (`pressure`).
 //! - Whether the node's disk holds all that its last incarnation acted on (`previous_incarnation`
 //!   and `mark`), or an operator says so (`trust`).
@@ -15,6 +16,7 @@ mod failure_detector;
 mod map_check;
 mod map_log;
 mod neighbours;
+mod overload;
 mod pressure;
 mod previous_incarnation;
 mod site_lease;
@@ -36,6 +38,7 @@ use self::failure_detector::FailureDetector;
 use self::map_check::MapCheck;
 use self::map_log::MapLog;
 use self::neighbours::Neighbours;
+use self::overload::LeaderShedder;
 use self::pressure::PressureReports;
 use self::previous_incarnation::PreviousIncarnation;
 use self::site_lease::SiteLeases;
@@ -80,6 +83,7 @@ pub(crate) struct SystemWorker {
     failure_detector: FailureDetector,
     gauges: SpeedGauges,
     slow_node: SlowNodeDetector,
+    shedder: LeaderShedder,
     /// A newer map than the node's. It is installed at the end of the iteration.
     next_map: Option<Arc<ClusterMap>>,
     salvaged_map: Option<Arc<ClusterMap>>,
@@ -136,6 +140,7 @@ impl SystemWorker {
             failure_detector: FailureDetector::default(),
             gauges: SpeedGauges::new(config.shards),
             slow_node: SlowNodeDetector::default(),
+            shedder: LeaderShedder::default(),
             next_map: Some(Arc::clone(map)),
             map_at: None,
             salvaged_map: None,
@@ -351,7 +356,15 @@ impl SystemWorker {
                 LocalMessage::NoRoomFor(raft_group, until) => {
                     self.pressure.note_full_group(raft_group, until)
                 }
-                LocalMessage::LoadReport { shard, sent, work, logged_bytes, backup_log_bytes } => {
+                LocalMessage::LoadReport {
+                    shard,
+                    sent,
+                    work,
+                    logged_bytes,
+                    backup_log_bytes,
+                    led,
+                } => {
+                    self.shedder.note_led(shard, led);
                     self.backup_log_bytes[shard.0 - 1] = backup_log_bytes;
                     self.gauges.note_answer(shard, sent, work, logged_bytes, cx.now.instant);
                 }
@@ -578,6 +591,15 @@ impl SystemWorker {
         if slow != cx.state.health.slow_nodes {
             cx.effects.push(Effect::SlowNodes(slow.clone()));
             announce(LocalMessage::SlowNodes(slow), cx);
+        }
+        if let Some((shard, group)) =
+            self.shedder.choose(self.slow_node.must_shed(), cx.now.instant)
+        {
+            cx.send_local(shard, LocalMessage::ShedLeader(group));
+        }
+        let is_overloaded = self.shedder.is_overloaded(cx.now.instant);
+        if is_overloaded != cx.state.health.is_overloaded {
+            announce(LocalMessage::Overloaded(is_overloaded), cx);
         }
         let round_trip = self.slow_node.report().round_trip();
         let round_trip = Duration::from_millis(round_trip.as_millis() as u64);

@@ -7,7 +7,8 @@
 //! - A cluster that is slow everywhere demotes nobody, since no node stands out.
 //! - Of two neighbours at most one stays demoted, unless both are far over their limits. So a node
 //!   that slows down under a neighbour's leaders is not demoted in turn.
-//! - A node that does more work than its peers is allowed to be slower than they are.
+//! - A node that does more work than its peers is allowed to be slower than they are. If its
+//!   link has a queue, it first [sheds cold groups](super::overload).
 //! - A node without leaders has less to do, and so may only seem to have recovered. Each relapse
 //!   therefore doubles the time for which it must look healthy.
 //!
@@ -51,6 +52,8 @@ const PEERS_MIN: usize = 2;
 /// How long a peer's last report is kept. It is long, because a demoted peer's disk may let few
 /// heartbeats out.
 const DEMOTED_PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a busy node's link may have a queue while it sheds groups, before it can be demoted.
+const SHEDDING_TIME: Duration = Duration::from_secs(5);
 /// How long a demoted node must look healthy, at first and at most.
 const RECOVERY_MIN: Duration = Duration::from_secs(10);
 const RECOVERY_MAX: Duration = Duration::from_secs(320);
@@ -78,6 +81,10 @@ pub(super) struct SlowNodeDetector {
     peers: BTreeMap<NodeId, Peer>,
     report: SpeedReport,
     suspect_since: Option<Instant>,
+    /// Since when we have been busier than our peers, with a round trip over its limit.
+    overloaded_since: Option<Instant>,
+    /// Whether the latest round trips are over that limit too.
+    must_shed: bool,
     demotion: Option<Demotion>,
     /// When the last demotion ended, and the recovery time that it had.
     last_recovery: Option<(Instant, Duration)>,
@@ -125,6 +132,10 @@ impl SlowNodeDetector {
         self.demotion.map(|demotion| demotion.cause)
     }
 
+    pub fn must_shed(&self) -> bool {
+        self.must_shed
+    }
+
     pub fn demoted_peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.report.is_demoted).map(|(&node, _)| node)
     }
@@ -143,7 +154,7 @@ impl SlowNodeDetector {
     /// Must be called every [`SAMPLE_PERIOD`].
     pub fn sample(&mut self, sample: SpeedSample, id: NodeId, now: Instant) {
         self.peers.retain(|_, peer| now - peer.heard < DEMOTED_PEER_TIMEOUT);
-        self.measure(sample);
+        self.measure(sample, now);
         let worst = self.compare(now);
         self.report.severity = worst.map_or(0, |(severity, _)| severity);
         match self.demotion {
@@ -153,7 +164,11 @@ impl SlowNodeDetector {
         self.report.is_demoted = self.demotion.is_some();
     }
 
-    fn measure(&mut self, sample: SpeedSample) {
+    fn measure(&mut self, mut sample: SpeedSample, now: Instant) {
+        // TCP retransmits to a peer that has died, until those connections time out.
+        if self.peers.values().any(|peer| now - peer.heard > REPORT_AGE_MAX) {
+            sample.loss_ppm = sample.loss_ppm.min(self.report.figures[Bottleneck::Loss as usize]);
+        }
         let links = self.peers.values_mut();
         let links = links.filter_map(|it| Some(it.round_trips.push(micros(it.round_trip?))));
         self.report.figures = [
@@ -169,7 +184,9 @@ impl SlowNodeDetector {
 
     /// The figure that is furthest over its limit, and its severity. It is `None` with too few
     /// peers.
-    fn compare(&self, now: Instant) -> Option<(u32, Slowness)> {
+    fn compare(&mut self, now: Instant) -> Option<(u32, Slowness)> {
+        let overloaded_since = self.overloaded_since.take();
+        self.must_shed = false;
         let recent = self.peers.values().filter(|peer| now - peer.heard <= REPORT_AGE_MAX);
         let reports: Vec<_> = recent.map(|peer| peer.report).collect();
         if reports.len() < PEERS_MIN {
@@ -190,6 +207,14 @@ impl SlowNodeDetector {
         let link = self.report.figures[Bottleneck::Link as usize];
         let round_trip = median(&|it| it.figures[Bottleneck::Link as usize]);
         let has_queue = link > round_trip.saturating_add(QUEUE_MICROS);
+        let link_limit = floor(Bottleneck::Link, round_trip).max(FACTOR * u64::from(round_trip));
+        if is_a_little_busier && u64::from(link) >= link_limit {
+            let latest = self.peers.values().filter(|peer| now - peer.heard <= REPORT_AGE_MAX);
+            let latest = latest.filter_map(|peer| peer.round_trip).min().map_or(0, micros);
+            self.must_shed = u64::from(latest) >= link_limit;
+            self.overloaded_since = overloaded_since.or(Some(now));
+        }
+        let is_shedding = self.overloaded_since.is_some_and(|since| now - since < SHEDDING_TIME);
         let judge = |bottleneck, floor: u64, figure: &dyn Fn(&SpeedReport) -> u32| {
             let (measured, usual) = (figure(&self.report), median(figure));
             let limit = floor.max(FACTOR * u64::from(usual));
@@ -199,6 +224,7 @@ impl SlowNodeDetector {
                 Bottleneck::Cpu if is_busier => return None,
                 // TCP retransmits what a queue only delays. The round trip judges such a node.
                 Bottleneck::Loss if has_queue => return None,
+                Bottleneck::Link if is_shedding && self.demotion.is_none() => return None,
                 Bottleneck::Link if is_a_little_busier => 2 * limit,
                 _ if is_busier => 2 * limit,
                 _ => limit,
@@ -311,6 +337,8 @@ mod tests {
         queue: Duration,
         /// What is added to all round trips.
         delay: Duration,
+        /// The node that sends no heartbeats.
+        dead: Option<usize>,
     }
 
     impl Nodes {
@@ -320,7 +348,7 @@ mod tests {
                 self.now = self.now + SAMPLE_PERIOD;
                 let reports = self.detectors.each_ref().map(SlowNodeDetector::report);
                 for (node, detector) in self.detectors.iter_mut().enumerate() {
-                    for peer in (0..5).filter(|&peer| peer != node) {
+                    for peer in (0..5).filter(|&peer| peer != node && Some(peer) != self.dead) {
                         let round_trip =
                             MS + self.delay + self.queue * u32::from(node == 0 || peer == 0);
                         detector.hear(
@@ -412,5 +440,26 @@ mod tests {
             assert_eq!(nodes.run(recovery, &[]), [0]);
             assert_eq!(nodes.run(3, &[]), [0; 0]);
         }
+    }
+
+    #[test]
+    fn retransmissions_to_a_dead_peer_demote_nobody() {
+        let mut nodes = Nodes::default();
+        nodes.run(3, &[]);
+        nodes.dead = Some(4);
+        assert_eq!(nodes.run(3, &[SpeedSample { loss_ppm: 30_000, ..SOUND }]), [0; 0]);
+        assert_eq!(nodes.run(3, &[SpeedSample { loss_ppm: 30_000, ..SOUND }]), [0]);
+    }
+
+    #[test]
+    fn a_busy_node_with_a_full_link_sheds_groups_and_is_demoted_only_if_that_does_not_help() {
+        let mut nodes = Nodes { queue: 200 * MS, ..Nodes::default() };
+        let busier = [SpeedSample { work_per_second: 2000, ..SOUND }];
+        assert_eq!(nodes.run(4, &busier), [0; 0]);
+        assert_eq!(
+            nodes.detectors.each_ref().map(|it| it.must_shed()),
+            [true, false, false, false, false]
+        );
+        assert_eq!(nodes.run(4, &busier), [0]);
     }
 }

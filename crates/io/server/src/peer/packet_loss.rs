@@ -2,7 +2,8 @@
 //! arrive out of order. See `journal/slow-nodes.md`.
 //!
 //! Heartbeats are too few to show a loss of a few percent within a second. The kernel counts every
-//! segment, including those of clients. It works only on Linux.
+//! segment, including those of clients. Dials that are repeated do not count, because a dead node
+//! answers none. It works only on Linux.
 
 use std::fs::read_to_string;
 use std::sync::Arc;
@@ -40,12 +41,16 @@ fn per_million(part: u64, whole: u64) -> u32 {
 
 /// How many segments were sent for the first time, sent again, received, and received out of order.
 fn read_counters() -> Option<[u64; 4]> {
-    let snmp = read_to_string("/proc/net/snmp").ok()?;
     // Some sandboxes lack the extended counters.
     let netstat = read_to_string("/proc/net/netstat").unwrap_or_default();
-    let out_of_order = counter(&netstat, "TcpExt:", "TCPOFOQueue").unwrap_or(0);
-    let tcp = |name| counter(&snmp, "Tcp:", name);
-    Some([tcp("OutSegs")?, tcp("RetransSegs")?, tcp("InSegs")?, out_of_order])
+    parse_counters(&read_to_string("/proc/net/snmp").ok()?, &netstat)
+}
+
+fn parse_counters(snmp: &str, netstat: &str) -> Option<[u64; 4]> {
+    let tcp = |name| counter(snmp, "Tcp:", name);
+    let extended = |name| counter(netstat, "TcpExt:", name).unwrap_or(0);
+    let retransmitted = tcp("RetransSegs")?.saturating_sub(extended("TCPSynRetrans"));
+    Some([tcp("OutSegs")?, retransmitted, tcp("InSegs")?, extended("TCPOFOQueue")])
 }
 
 /// A section of these files has a line of names, and then a line of values.
@@ -62,5 +67,12 @@ mod tests {
             "Ip: A\nIp: 1\nTcp: MaxConn OutSegs RetransSegs\nTcp: -1 900 7\nUdp: B\nUdp: 2\n";
         let found = ["OutSegs", "RetransSegs", "B"].map(|name| super::counter(snmp, "Tcp:", name));
         assert_eq!(found, [Some(900), Some(7), None]);
+    }
+
+    #[test]
+    fn repeated_dials_are_not_counted_as_loss() {
+        let snmp = "Tcp: InSegs OutSegs RetransSegs\nTcp: 800 900 7\n";
+        let netstat = "TcpExt: TCPOFOQueue TCPSynRetrans\nTcpExt: 1 5\n";
+        assert_eq!(super::parse_counters(snmp, netstat), Some([900, 2, 800, 1]));
     }
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Bottleneck, Key, NodeId, RaftGroupId, Request, RequestId, Response};
+use kore_model::{
+    Batch, Bottleneck, Catalog, Key, NodeId, RaftGroupId, Request, RequestId, Response,
+};
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -39,6 +41,41 @@ fn leaders_leave_a_slow_link() -> Judgement {
         world.cluster.network.delays.insert(A, Duration::from_millis(60));
         expect_demotion(&mut world, Bottleneck::Link)?;
     }
+    Ok(())
+}
+
+/// A has all the writes, and its link has a queue for three seconds.
+#[test]
+fn a_busy_node_with_a_full_link_sheds_cold_groups_singly_and_keeps_the_hot_one() -> Judgement {
+    let mut world = settled(3, false)?;
+    let catalog = Catalog::new(PARTITIONS);
+    let mut keys = (0..).map(|it| Key::new(TABLE, format!("{it}")));
+    let key = keys.find(|it| catalog.partition_of_key(&it.bytes).0 == 0).expect("there is no end");
+    let write_for = |world: &mut World, ticks| -> Judgement {
+        for _ in 0..ticks {
+            for _ in 0..20 {
+                let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
+                let batch = Batch::new().put(key.clone(), "paid").with_id(id);
+                let operation = world.history.begin(Request::Batch(batch));
+                world.send_copy(A, operation, CALL_TIMEOUT);
+            }
+            world.run_for(Duration::from_millis(10))?;
+        }
+        Ok(())
+    };
+    write_for(&mut world, 200)?;
+    let mut counts = vec![led_by_a(&world)];
+    world.cluster.network.delays.insert(A, Duration::from_millis(70));
+    for _ in 0..7 {
+        write_for(&mut world, 40)?;
+        counts.push(led_by_a(&world));
+    }
+    world.cluster.network.heal();
+    world.run_for(2 * SOON)?;
+    assert!(counts.windows(2).all(|it| it[0] <= it[1] + 1), "{counts:?}");
+    assert!(led_by_a(&world) + 2 <= counts[0], "{counts:?}");
+    assert_eq!(world.cluster.leaders(RaftGroupId(0).into()), [A]);
+    assert!(world.run_until(LONG, |world| led_by_a(world) == counts[0])?);
     Ok(())
 }
 

@@ -66,3 +66,20 @@ fn key_in(world: &World, partition: u32) -> Key {
     let catalog = &world.cluster.map().catalog;
     keys.find(|key| catalog.partition_of_row(key) == PartitionId(partition)).unwrap()
 }
+
+#[test]
+fn a_dead_nodes_groups_are_shared_by_its_successors_at_any_size() -> Judgement {
+    for nodes in [3, 6, 7, 12] {
+        let mut world = World::new(Shape::plain(nodes, 4 * nodes), 0)?;
+        world.run_for(Duration::from_secs(5))?;
+        let (dead, groups) = (HostId(1), (0..4 * nodes).map(|it| RaftGroupId(it).into()));
+        let led = Vec::from_iter(groups.filter(|&it| world.cluster.leaders(it) == [dead]));
+        world.cluster.cut_power(dead);
+        world.run_for(Duration::from_secs(2))?;
+        let mut heirs = Vec::from_iter(led.iter().flat_map(|&it| world.cluster.leaders(it)));
+        heirs.sort();
+        let shares = Vec::from_iter(heirs.chunk_by(PartialEq::eq).map(<[_]>::len));
+        assert_eq!(shares, [2, 2], "on {nodes} nodes");
+    }
+    Ok(())
+}

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use kore_client::{Client, ClusterStatus, NodeStatus};
 use kore_control::GroupId;
 use kore_model::Term;
+use kore_partition::epoch;
 use rustix::time::{ClockId, clock_gettime};
 
 #[derive(Debug)]
@@ -28,8 +29,8 @@ pub struct Usage {
     pub cpu: Duration,
     /// Of the largest node.
     pub peak_rss_bytes: u64,
-    /// In all groups together, since they began. Each raised a term, as a leadership transfer does
-    /// too.
+    /// In all groups together, since the first reading. Each raised a term, as a leadership transfer
+    /// does too.
     pub elections: u64,
 }
 
@@ -83,8 +84,10 @@ impl Meter {
     }
 
     fn note(&mut self, address: &str, status: &NodeStatus) {
+        let mut elections = 0;
         for replica in &status.replicas {
-            let term = self.terms.entry(replica.group).or_default();
+            let term = self.terms.entry(replica.group).or_insert(replica.term);
+            elections += elections_between(*term, replica.term);
             *term = replica.term.max(*term);
         }
         let last = self.nodes.insert(address.into(), status.cpu).unwrap_or_default();
@@ -93,11 +96,30 @@ impl Meter {
         self.used = self.used.map(|used| Usage {
             cpu: used.cpu + spent,
             peak_rss_bytes: used.peak_rss_bytes.max(status.peak_rss_bytes),
-            elections: self.terms.values().map(|term| term.0).sum(),
+            elections: used.elections + elections,
         });
+    }
+}
+
+/// A term that begins an epoch, as after `trust-disk`, leaps far ahead with one election.
+fn elections_between(earlier: Term, later: Term) -> u64 {
+    match later.0.saturating_sub(earlier.0) {
+        1.. if epoch(earlier) != epoch(later) => 1,
+        terms => terms,
     }
 }
 
 pub fn own_cpu() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_epoch_counts_as_one_election() {
+        let pairs = [(3, 5), (5, 3), (5, 1_800_000_000 << 20)];
+        assert_eq!(pairs.map(|(from, to)| elections_between(Term(from), Term(to))), [2, 0, 1]);
+    }
 }
