@@ -148,6 +148,8 @@ pub enum Input {
     /// Tells the system worker the fractions of recent packets that were sent again, and that
     /// arrived out of order, whenever either changes.
     PacketLoss { ppm: u32, out_of_order_ppm: u32 },
+    /// Answers [`Effect::Links`], with how the node's [`crate::BulkRate`] now stands.
+    Bulk { link: crate::LinkReport, limit: Option<u64> },
     /// Tells the system worker that the grantor knew of no promotion at some time after this instant.
     GrantSiteLease { as_of: Instant, grantor: Box<kore_control::Grantor> },
     /// Tells every worker that the process will soon end. Its groups transfer their leadership
@@ -367,6 +369,11 @@ pub enum Effect {
     /// The set of nodes that are demoted for being slow, among this node and its neighbours, has
     /// changed.
     SlowNodes(Vec<NodeId>),
+    /// A sample for the node's [`crate::BulkRate`]. It comes every 100 ms.
+    Links(Box<crate::LinkReadings>),
+    /// Count so many bytes of a snapshot against the budget for bulk bytes.
+    SnapshotSent(usize),
+    SnapshotReceived(usize),
     /// The node has recovered from its peers all that a damaged log lost, so the log's remains may
     /// be deleted.
     Repaired,

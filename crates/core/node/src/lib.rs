@@ -18,9 +18,10 @@
 //! 1. `worker`, and its two roles `shard` and `system`.
 //! 2. `replica`, which is one Raft group.
 //! 3. `context`, and the `state` and `wal` that it lends.
-//! 4. `io`, and the `job`s and `envelope`s that pass through it.
+//! 4. `io`, and the `job`s and `envelope`s that pass through it. `bulk` is for the driver.
 //! 5. `message` and `record`, which are plain data.
 
+mod bulk;
 mod config;
 mod context;
 mod corrupt;
@@ -53,6 +54,7 @@ mod system;
 mod wal;
 mod worker;
 
+pub use bulk::{BulkQueue, BulkRate, LinkTraffic, Turn};
 pub use config::{Boot, DiskState, FlushRecord, NodeConfig, TICK, WorkerId};
 pub use corrupt::Corrupt;
 pub use envelope::Envelope;
@@ -66,7 +68,7 @@ pub use local_message::LocalEnvelope;
 pub use location::{DiskLocation, MachineId};
 pub use log_starts::LogStarts;
 pub use memory::MemoryRoom;
-pub use message::CheckpointCursor;
+pub use message::{CheckpointCursor, LinkDelays, LinkReadings, LinkReport};
 pub use outbox::EnvelopeRun;
 pub use position::{WalPosition, WalSpan};
 pub use rare::RARE_PATHS;

@@ -8,7 +8,7 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, RaftGroupId};
 use kore_time::{LoggedTime, NodeTime};
 
-use crate::message::Pressure;
+use crate::message::{LinkReport, Pressure};
 use crate::{Epoch, Incarnation, WorkerId};
 
 /// A message from one worker to another on the same node. Its contents are hidden from the driver.
@@ -22,6 +22,8 @@ impl LocalEnvelope {
             self.0,
             LocalMessage::Clock(_)
                 | LocalMessage::RoundTrip(_)
+                | LocalMessage::Links(_)
+                | LocalMessage::BulkLimit(_)
                 | LocalMessage::BackupLogBytes(_)
                 | LocalMessage::LoadProbe { is_timed: false, .. }
         )
@@ -66,6 +68,10 @@ pub(crate) enum LocalMessage {
     ShedLeader(RaftGroupId),
     /// The round trip to the nearest neighbour has changed.
     RoundTrip(Duration),
+    /// What the neighbours last said of their links, but for those that are idle.
+    Links(Arc<[(NodeId, LinkReport)]>),
+    /// The node's limit on bulk bytes a second has changed.
+    BulkLimit(Option<u64>),
     /// No neighbour's heartbeats reach this node, or some do again.
     Unreachable(bool),
     /// The node's site lease now ends at this instant.

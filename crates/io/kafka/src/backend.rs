@@ -36,6 +36,12 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// Waits until the user's quotas have room for a request of this size.
     fn throttle(&self, request_bytes: usize, class: QuotaClass) -> impl Future<Output = ()> + Send;
 
+    /// The most bytes of events that the node's link has room for in one response.
+    fn bulk_share(&self) -> usize;
+
+    /// Waits until the node's link has room for these bytes of events.
+    fn wait_to_send(&self, bytes: usize) -> impl Future<Output = ()> + Send;
+
     /// Counts events that have been read against the user's quota.
     fn count_read(&self, bytes: usize);
 

@@ -1,10 +1,12 @@
 //! The bodies of the messages between nodes. An [`crate::Envelope`] carries one.
 
+mod link;
 mod recovery;
 mod replica;
 mod system;
 mod transfer;
 
+pub use self::link::{LinkDelays, LinkReadings, LinkReport};
 pub(crate) use self::recovery::{
     RecoveryRequest, RecoveryResponse, RoundId, SalvageRequest, SalvageResponse,
 };

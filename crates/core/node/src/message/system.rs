@@ -8,6 +8,7 @@ use kore_model::{Bottleneck, Instant, RaftGroupId, Resource, StreamId};
 use kore_time::ClockReport;
 use serde::{Deserialize, Serialize};
 
+use super::LinkReport;
 use crate::Incarnation;
 use crate::record::WalMark;
 
@@ -44,6 +45,7 @@ pub(crate) struct SpeedReport {
     pub work: u32,
     pub severity: u32,
     pub is_demoted: bool,
+    pub link: LinkReport,
 }
 
 impl SpeedReport {

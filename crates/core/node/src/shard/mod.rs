@@ -346,6 +346,7 @@ impl Shard {
             | Input::NearLimit(_)
             | Input::FullStreams(_)
             | Input::PacketLoss { .. }
+            | Input::Bulk { .. }
             | Input::GrantSiteLease { .. }
             | Input::Stopping
             | Input::Stop
@@ -569,6 +570,8 @@ impl Shard {
             | LocalMessage::SlowNodes(_)
             | LocalMessage::Overloaded(_)
             | LocalMessage::RoundTrip(_)
+            | LocalMessage::Links(_)
+            | LocalMessage::BulkLimit(_)
             | LocalMessage::Unreachable(_)
             | LocalMessage::SiteLease(_)
             | LocalMessage::BackupLogBytes(_)

@@ -1,11 +1,13 @@
 //! What a worker knows of which nodes are silent or slow.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::NodeId;
 
 use crate::local_message::LocalMessage;
+use crate::message::LinkReport;
 
 #[derive(Debug, Default)]
 pub(crate) struct PeerHealth {
@@ -19,9 +21,17 @@ pub(crate) struct PeerHealth {
     pub is_unreachable: bool,
     /// The round trip to the nearest neighbour, in whole milliseconds.
     pub round_trip: Duration,
+    /// See [`LocalMessage::Links`].
+    pub links: Arc<[(NodeId, LinkReport)]>,
+    /// See [`crate::BulkRate::limit`].
+    pub bulk_limit: Option<u64>,
 }
 
 impl PeerHealth {
+    pub fn link_of(&self, neighbour: NodeId) -> LinkReport {
+        self.links.iter().find(|it| it.0 == neighbour).map(|it| it.1).unwrap_or_default()
+    }
+
     pub fn learn(&mut self, message: &LocalMessage) {
         match message {
             LocalMessage::PeerSilent(peer) => _ = self.silent_peers.insert(*peer),
@@ -30,6 +40,8 @@ impl PeerHealth {
             LocalMessage::Overloaded(is_it) => self.is_overloaded = *is_it,
             LocalMessage::Unreachable(is_it) => self.is_unreachable = *is_it,
             LocalMessage::RoundTrip(time) => self.round_trip = *time,
+            LocalMessage::Links(links) => self.links = links.clone(),
+            LocalMessage::BulkLimit(limit) => self.bulk_limit = *limit,
             _ => {}
         }
     }

@@ -13,6 +13,7 @@
 mod clock;
 mod control;
 mod failure_detector;
+mod links;
 mod map_check;
 mod map_log;
 mod neighbours;
@@ -35,6 +36,7 @@ use kore_partition::rare;
 use self::clock::NodeClock;
 use self::control::ControlReplica;
 use self::failure_detector::FailureDetector;
+use self::links::LinkMonitor;
 use self::map_check::MapCheck;
 use self::map_log::MapLog;
 use self::neighbours::Neighbours;
@@ -49,7 +51,7 @@ use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
-use crate::message::NodeHeartbeat;
+use crate::message::{LinkReport, NodeHeartbeat, SpeedReport};
 use crate::record::{MarkScope, WalMark};
 use crate::replica::{RAFT_TICK, RaftGroup};
 use crate::state::{gained_groups, returned_groups};
@@ -84,6 +86,7 @@ pub(crate) struct SystemWorker {
     gauges: SpeedGauges,
     slow_node: SlowNodeDetector,
     shedder: LeaderShedder,
+    links: LinkMonitor,
     /// A newer map than the node's. It is installed at the end of the iteration.
     next_map: Option<Arc<ClusterMap>>,
     salvaged_map: Option<Arc<ClusterMap>>,
@@ -141,6 +144,7 @@ impl SystemWorker {
             gauges: SpeedGauges::new(config.shards),
             slow_node: SlowNodeDetector::default(),
             shedder: LeaderShedder::default(),
+            links: LinkMonitor::default(),
             next_map: Some(Arc::clone(map)),
             map_at: None,
             salvaged_map: None,
@@ -332,6 +336,12 @@ impl SystemWorker {
             Input::AtDiskLimit(_) => self.pressure.repeat(cx),
             Input::PacketLoss { ppm, out_of_order_ppm } => {
                 (self.gauges.loss_ppm, self.gauges.out_of_order_ppm) = (ppm, out_of_order_ppm);
+            }
+            Input::Bulk { link, limit } => {
+                self.links.report = link;
+                if limit != cx.state.health.bulk_limit {
+                    announce(LocalMessage::BulkLimit(limit), cx);
+                }
             }
             Input::TrustDisk => {
                 self.trust.begin();
@@ -527,7 +537,8 @@ impl SystemWorker {
     }
 
     fn send_heartbeats(&mut self, mark: WalMark, cx: &mut Context) {
-        let (speed, digest) = (self.slow_node.report(), self.map_log.digest());
+        let speed = SpeedReport { link: self.links.report, ..self.slow_node.report() };
+        let digest = self.map_log.digest();
         self.neighbours.send_heartbeats(mark, self.clock.report(cx), speed, digest, cx);
     }
 
@@ -535,6 +546,7 @@ impl SystemWorker {
         self.neighbours.hear(from, heartbeat, cx);
         self.neighbours.compare_maps(&heartbeat, self.map_log.digest(), cx);
         self.slow_node.hear(from, heartbeat.speed, heartbeat.round_trip(cx), cx.now.instant);
+        self.links.hear(from, heartbeat.speed, heartbeat.round_trip(cx), cx.now.instant);
         if !cx.state.disk.met.contains(&from) {
             announce(LocalMessage::Met(from), cx);
         }
@@ -548,6 +560,7 @@ impl SystemWorker {
 
     fn tick(&mut self, cx: &mut Context) {
         self.kept_up_at = (cx.state.wal.total_bytes(), cx.state.wal.written());
+        self.links.tick(cx.now.instant);
         self.failure_detector.tick(|node| self.neighbours.is_placed(node), cx);
         self.with_raft_group(|replica| _ = replica.tick_fast_election(cx));
         self.map_log.relay(self.control.replica.as_ref().is_some_and(RaftGroup::is_leader), cx);
@@ -575,6 +588,12 @@ impl SystemWorker {
         }
         if self.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
             self.sample_speed(cx);
+            let readings = self.links.read(cx.now.instant);
+            let in_use = readings.neighbours.iter().filter(|it| it.1 != LinkReport::default());
+            if !in_use.clone().eq(cx.state.health.links.iter()) {
+                announce(LocalMessage::Links(in_use.copied().collect()), cx);
+            }
+            cx.effects.push(Effect::Links(readings.into()));
             let kept = self.backup_log_bytes.iter().sum();
             if kept != cx.state.backup_log_bytes {
                 announce(LocalMessage::BackupLogBytes(kept), cx);

@@ -46,7 +46,7 @@ const SEVERE: u32 = 4;
 /// moment, they report that within this time.
 const CONFIRM_WAIT: Duration = Duration::from_millis(500);
 /// Older reports are ignored, because a peer that has stopped sending may be as slow as we are.
-const REPORT_AGE_MAX: Duration = Duration::from_millis(400);
+pub(super) const REPORT_AGE_MAX: Duration = Duration::from_millis(400);
 /// With only one peer, a node cannot tell which of the two is unusual.
 const PEERS_MIN: usize = 2;
 /// How long a peer's last report is kept. It is long, because a demoted peer's disk may let few

@@ -115,6 +115,7 @@ impl<H: BrokerBackend> FetchSession<H> {
         let mut permits = Vec::new();
         let bytes =
             self.read_or_wait(broker, &map, params, has_unknown_partitions, &mut permits).await;
+        broker.backend.wait_to_send(bytes).await;
         // A right may have been revoked during the wait.
         if !self.partitions.is_readable(&broker.backend) {
             *self = Self::default();
@@ -140,6 +141,7 @@ impl<H: BrokerBackend> FetchSession<H> {
         let fair_share =
             (responses.limit() / 2).saturating_sub(responses.held()) / SPARE_BUDGET_DIVISOR;
         let room = params.max_bytes.min(fair_share.clamp(SMALL_BYTES / 2, RESPONSE_BYTES_MAX));
+        let room = room.min(broker.backend.bulk_share());
         let (rack, error_deadline) = (params.rack.as_deref(), Instant::now() + ERROR_DELAY);
         let catch_up_deadline = Instant::now() + CATCH_UP_TIME;
         let mut cx = FetchContext {

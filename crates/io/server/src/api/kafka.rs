@@ -98,6 +98,14 @@ impl BrokerBackend for KafkaBackend {
         }
     }
 
+    fn bulk_share(&self) -> usize {
+        self.0.node.bulk.share()
+    }
+
+    async fn wait_to_send(&self, bytes: usize) {
+        self.0.node.bulk.send(bytes).await
+    }
+
     fn count_read(&self, bytes: usize) {
         self.0.node.auth.charge_read(&self.1, bytes);
     }

@@ -27,19 +27,18 @@ const PAGE_BYTES: usize = 1 << 20;
 const SCAN_PERIOD: Duration = Duration::from_millis(250);
 
 impl Fanout {
-    /// Runs forever, and copies at most `bytes_per_second`.
+    /// Runs forever, and copies at most `bytes_per_second`, or what the budget for bulk bytes allows.
     pub async fn backfill(self: Arc<Self>, bytes_per_second: u64) {
-        let seconds_per_byte = HOLES_AT_ONCE as f64 / bytes_per_second as f64;
         loop {
             let holes = self.off_thread(|node| node.events.holes()).await;
-            let fill = async |hole| _ = self.fill(hole, seconds_per_byte).await;
+            let fill = async |hole| _ = self.fill(hole, bytes_per_second).await;
             stream::iter(holes).for_each_concurrent(HOLES_AT_ONCE, fill).await;
             sleep(SCAN_PERIOD).await;
         }
     }
 
     /// Fills one hole, page by page. Returns `None` if it can get no further for now.
-    async fn fill(&self, mut hole: Hole, seconds_per_byte: f64) -> Option<()> {
+    async fn fill(&self, mut hole: Hole, bytes_per_second: u64) -> Option<()> {
         let mut cursor = ReadCursor::at_hole(&self.node.view.map(), &hole)?;
         // The last free space on the disk is kept for the write-ahead log.
         let is_full = || self.node.is_disk_full.load(Relaxed) || self.gauges.read().at_disk_limit;
@@ -53,7 +52,11 @@ impl Fanout {
             };
             match page {
                 Ok(Page { batches, .. }) => {
-                    let pause = Duration::from_secs_f64(batches.len() as f64 * seconds_per_byte);
+                    self.node.bulk.count_received(batches.len());
+                    let rate = bytes_per_second.min(self.node.bulk.limit().unwrap_or(u64::MAX));
+                    let pause = Duration::from_secs_f64(
+                        (HOLES_AT_ONCE * batches.len()) as f64 / rate as f64,
+                    );
                     let write = move |node: &Node| {
                         is_disk_full_or_halt(node.events.fill(&mut hole, batches));
                         hole

@@ -31,7 +31,9 @@ impl Fanout {
         let is_peer = fetch.epoch.is_some();
         let check_site = || if is_peer { Ok(()) } else { self.node.view.check_site() };
         check_site()?;
-        let page = self.wait_for_page(fetch).await?;
+        let max_bytes = self.node.bulk.share().min(fetch.max_bytes as usize) as u32;
+        let page = self.wait_for_page(Fetch { max_bytes, ..fetch }).await?;
+        self.node.bulk.send(page.batches.len()).await;
         check_site()?;
         // Check again, because the right may have been revoked during the wait.
         self.node.auth.authorize(principal, needed)?;

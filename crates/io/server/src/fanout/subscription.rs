@@ -286,7 +286,7 @@ impl LocalSubscription {
 
     /// Adds local pages of the unread partitions to `push`, until it is full.
     async fn read(&mut self, push: &mut Push) {
-        let mut bytes_left = PUSH_BYTES;
+        let mut bytes_left = PUSH_BYTES.min(self.fanout.node.bulk.share());
         while bytes_left > 0
             && let Some(nth) = self.unread.pop_front()
         {

@@ -26,6 +26,7 @@ use super::fetch::not_attempted;
 use super::subscription::{LocalSubscription, find_stream};
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
+use crate::shared::bulk::BulkBudget;
 use crate::shared::inbox::BUSY;
 use crate::shared::node::Node;
 
@@ -104,7 +105,7 @@ impl Fanout {
         let served = stream::select(local, relayed.flatten_unordered(None));
         let pushes = stream::iter(refused).chain(served).boxed();
         let pushes = if stream_id.is_none() { doubt_own_map(pushes) } else { pushes };
-        let pushes = self.node.network_delay.pushes(pushes);
+        let pushes = self.node.network_delay.pushes(within_budget(self.node.bulk.clone(), pushes));
         let Some((name, from)) = to_recheck else {
             return keep_alive(pushes, permit).map(count).boxed();
         };
@@ -192,6 +193,16 @@ fn count_partitions(node: Arc<Node>, name: Name, id: StreamId) -> impl FnMut(Pus
         }
         push
     }
+}
+
+/// Delays the pushes so that they stay within the node's budget for bulk bytes.
+fn within_budget(bulk: Arc<BulkBudget>, pushes: Pushes) -> Pushes {
+    let next = async |(bulk, mut pushes): (Arc<BulkBudget>, Pushes)| {
+        let push = pushes.next().await?;
+        bulk.send(push.pages.iter().map(|it| it.batches.len()).sum()).await;
+        Some((push, (bulk, pushes)))
+    };
+    stream::unfold((bulk, pushes), next).boxed()
 }
 
 /// Delays the pushes so that they stay within the user's quota of bytes.

@@ -1,6 +1,7 @@
 //! What the threads of a running node share: the [`node::Node`], the workers' inboxes, and the
 //! types that those carry.
 
+pub mod bulk;
 pub mod client_connection;
 pub mod flush_record;
 pub mod inbox;

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tracing::warn;
 
+use super::bulk::BulkBudget;
 use super::inbox::{Inbox, RequestCost, Submission};
 use super::load::NodeLoad;
 use super::network_delay::NetworkDelay;
@@ -52,6 +53,7 @@ pub struct Node {
     pub view: Arc<LocalView>,
     pub hot_partitions: HotPartitions,
     pub load: Arc<NodeLoad>,
+    pub bulk: Arc<BulkBudget>,
     pub security: Arc<Security>,
     pub auth: Authorizer,
     pub events: EventStore,
@@ -109,6 +111,7 @@ impl Node {
             view,
             hot_partitions: HotPartitions::default(),
             load: Arc::default(),
+            bulk: Arc::default(),
             security,
             events,
             checkpoints,

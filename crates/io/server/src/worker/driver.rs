@@ -8,8 +8,8 @@ use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{EventsChange, Instant, NodeId, PartitionId, RaftGroupId, Response};
 use kore_node::{
-    Caller, Effect, Envelope, EpochOrder, Input, Job, JobKind, Now, WalPosition, WalSpan, Worker,
-    WorkerId, WorkerStatus,
+    Caller, CheckpointTask, Effect, Envelope, EpochOrder, Input, Job, JobKind, Now, WalPosition,
+    WalSpan, Worker, WorkerId, WorkerStatus,
 };
 use kore_storage::WalReader;
 use kore_wire::Leadership;
@@ -232,6 +232,21 @@ impl WorkerDriver {
                     warn!(%error, "cannot start again");
                 }
                 halt(error)
+            }
+            Effect::Checkpoint { group, task: CheckpointTask::Read { to, from, max_bytes } }
+                if to != node.id && node.bulk.is_limited() =>
+            {
+                let (bulk, checkpointer) = (node.bulk.clone(), self.disks.checkpointer.clone());
+                self.runtimes.peers.spawn(async move {
+                    bulk.wait_in_line().await;
+                    let max_bytes = max_bytes.min(bulk.share());
+                    checkpointer.queue(group, CheckpointTask::Read { to, from, max_bytes });
+                });
+            }
+            Effect::SnapshotSent(bytes) => node.bulk.count_sent(bytes),
+            Effect::SnapshotReceived(bytes) => node.bulk.count_received(bytes),
+            Effect::Links(readings) => {
+                node.inbox(self.id).post_routine(node.bulk.sample(*readings))
             }
             Effect::Checkpoint { group: raft_group, task } => {
                 self.disks.checkpointer.queue(raft_group, task)

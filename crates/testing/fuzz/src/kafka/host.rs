@@ -63,6 +63,12 @@ impl BrokerBackend for RigHost {
 
     async fn throttle(&self, _: usize, _: kore_kafka::QuotaClass) {}
 
+    fn bulk_share(&self) -> usize {
+        usize::MAX
+    }
+
+    async fn wait_to_send(&self, _: usize) {}
+
     fn count_read(&self, _: usize) {}
 
     fn now(&self) -> Timestamp {

@@ -194,6 +194,11 @@ impl Cluster {
         self.worker_statuses(host).into_iter().find_map(|status| status.slowness)
     }
 
+    /// The host's driver reports this of its link, to its present process.
+    pub fn report_link(&mut self, host: HostId, link: kore_node::LinkReport, limit: Option<u64>) {
+        self.post(host, WorkerId::SYSTEM, Input::Bulk { link, limit });
+    }
+
     /// The host's kernel reports this share of retransmissions, to its present process.
     pub fn report_packet_loss(&mut self, host: HostId, percent: u32) {
         let loss = Input::PacketLoss { ppm: percent * 10_000, out_of_order_ppm: 0 };
@@ -567,6 +572,7 @@ impl Cluster {
                     }
                 }
                 Effect::SlowNodes(_) | Effect::LeaderElsewhere { .. } => {}
+                Effect::Links(_) | Effect::SnapshotSent(_) | Effect::SnapshotReceived(_) => {}
                 Effect::Proven => {
                     self[host].has_only_been_killed = true;
                     self[host].location = self[host].location.map(DiskLocation::once_proven)

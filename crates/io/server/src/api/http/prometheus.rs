@@ -27,6 +27,7 @@ use crate::metrics::{
     total_distribution,
 };
 use crate::os::clock;
+use crate::shared::bulk::BulkBudget;
 
 /// After this long, the metrics that come from the workers are left out, so that a stuck worker
 /// does not block the others.
@@ -43,6 +44,7 @@ pub async fn scrape(gateway: GatewayState) -> impl IntoResponse {
         let workers = timeout(STATUS_TIMEOUT, api.worker_statuses());
         let (status, workers, lags) = tokio::join!(status, workers, api.group_lags());
         if let Ok(workers) = workers {
+            bulk(&mut out, &api.node.bulk);
             sizes(&mut out, api, &api.held_sizes(&workers));
         }
         cluster(&mut out, api);
@@ -223,6 +225,16 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
         .value(sum(|it| it.missing_events));
     out.counter("kore_snapshot_received_bytes_total", "Bytes of snapshots fetched from peers.")
         .value(status.transferred_bytes);
+}
+
+fn bulk(out: &mut Exposition, budget: &BulkBudget) {
+    out.gauge("kore_bulk_limit_bytes_per_second", "The limit on readers and catching up, or 0.")
+        .value(budget.limit().unwrap_or(0));
+    out.counter(
+        "kore_bulk_wait_seconds_total",
+        "How long readers and snapshots have waited for it.",
+    )
+    .value(budget.waited().as_secs_f64());
 }
 
 fn sizes(out: &mut Exposition, api: &Api, held: &CollectionSizes) {

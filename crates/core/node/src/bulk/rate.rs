@@ -1,0 +1,297 @@
+//! Finds how many bulk bytes a second a node's link carries without a queue.
+//!
+//! There is no limit until the round trip to every neighbour has risen, and stayed up. The limit is
+//! then cut until the queue drains. It returns quickly to just under the rate that caused the queue,
+//! probes slowly from there, and is lifted once it is far above what is used.
+//!
+//! - Delay that the node's own threads explain is no queue, so a busy host holds nobody back.
+//! - Delay that all the neighbours have too is tolerated, up to a point: the network is then slow.
+//! - While most bytes are not bulk, a short queue is more likely of too many packets, which a limit
+//!   would hardly help. The longest tolerance then applies, and the limit grows faster.
+//! - The limit has a floor, so readers always get something.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::message::{LinkDelays, LinkReport};
+
+/// The link's own round trip is the least of this many samples, which is ten seconds' worth.
+const BASE_SAMPLES: usize = 100;
+/// Delay without bulk is not bulk's, as when a route has changed. Only so many samples are then kept.
+const IDLE_BASE_SAMPLES: usize = 10;
+/// The queue that is tolerated is one such round trip, within these bounds.
+const TOLERANCE_MIN: Duration = Duration::from_millis(8);
+const TOLERANCE_MAX: Duration = Duration::from_millis(25);
+/// A sample may meet a burst, so a queue counts once it has stood for this many. Two are enough if
+/// both are over [`TOLERANCE_MAX`].
+const STANDING_SAMPLES: u32 = 3;
+/// Rates are averaged over this many samples.
+const RATE_SAMPLES: usize = 3;
+/// A cut aims to drain the queue in this time, and takes between a tenth and half of the rate.
+const DRAIN_TIME: Duration = Duration::from_millis(400);
+/// A cut shows in the round trip only after this many samples.
+const CUT_SAMPLES: u32 = 3;
+/// The limit is at least this, and this share of the rate that caused the queue.
+const FLOOR_BYTES_PER_SECOND: f64 = 2e6;
+const FLOOR_SHARE: f64 = 0.125;
+/// Up to this share of that rate, the limit grows by [`GROWTH_MAX`] in each sample.
+const SAFE_SHARE: f64 = 0.85;
+const GROWTH_MAX: f64 = 0.25;
+/// Beyond it, it grows by this, and faster with each sample in which it is used and causes no queue.
+const GROWTH_MIN: f64 = 0.01;
+const ACCELERATION: f64 = 1.15;
+/// The least growth while most bytes are not bulk.
+const MINOR_GROWTH_MIN: f64 = 0.08;
+/// Bulk that is under this share of all bytes is not limited. That would not shorten the queue, and
+/// readers who came later would find a limit that says nothing of the link.
+const NEGLIGIBLE_SHARE: f64 = 0.25;
+/// The limit is lifted at this multiple of what is used.
+const LIFT_FACTOR: f64 = 4.0;
+/// The link is reported as full for this many samples after the limit last held bytes back.
+const FULL_SAMPLES: u32 = 10;
+
+/// What a node's link carried in one sample's time, in bytes a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkTraffic {
+    /// Of all kinds.
+    pub sent: f64,
+    pub bulk_sent: f64,
+    pub bulk_received: f64,
+}
+
+/// The controller. It takes a sample every 100 ms.
+#[derive(Debug, Default)]
+pub struct BulkRate {
+    round_trips: VecDeque<Duration>,
+    traffic: VecDeque<LinkTraffic>,
+    limit: Option<f64>,
+    /// The rate that was in use when the last queue began.
+    ceiling: f64,
+    /// The queue at the last sample, and for how many samples it has been over the tolerance.
+    queue: Duration,
+    queued_samples: u32,
+    /// Whether the present queue has caused a cut.
+    has_cut: bool,
+    samples_since_cut: u32,
+    growth: f64,
+    full_for: u32,
+}
+
+impl BulkRate {
+    /// The bytes a second that bulk may take, in each direction.
+    pub fn limit(&self) -> Option<u64> {
+        self.limit.map(|it| it as u64)
+    }
+
+    pub fn report(&self) -> LinkReport {
+        let sent_kb_per_second = (self.mean(|it| it.sent) / 1e3) as u32;
+        LinkReport { sent_kb_per_second, is_full: self.full_for > 0 }
+    }
+
+    /// Whether senders are using all of the limit now.
+    pub fn is_holding(&self) -> bool {
+        self.full_for == FULL_SAMPLES
+    }
+
+    pub fn sample(&mut self, traffic: LinkTraffic, delays: LinkDelays) {
+        push_within(&mut self.traffic, traffic, RATE_SAMPLES);
+        let is_holding =
+            self.limit.is_some_and(|limit| self.mean(|it| it.bulk_sent) >= 0.9 * limit);
+        self.full_for = if is_holding { FULL_SAMPLES } else { self.full_for.saturating_sub(1) };
+        self.samples_since_cut = self.samples_since_cut.saturating_add(1);
+        let used = self.mean(|it| it.bulk_sent.max(it.bulk_received));
+        // Without a heartbeat, nothing is known of the queue.
+        let Some(round_trip) = delays.round_trip else { return };
+        let is_idle = self.limit.is_none() && used <= FLOOR_BYTES_PER_SECOND;
+        push_within(
+            &mut self.round_trips,
+            round_trip,
+            if is_idle { IDLE_BASE_SAMPLES } else { BASE_SAMPLES },
+        );
+        let base = self.round_trips.iter().copied().min().unwrap_or(round_trip);
+        // A round trip waits for a thread at each end.
+        let queue = (round_trip - base).saturating_sub(2 * delays.lateness);
+        let shared = delays.neighbours_round_trip.saturating_sub(base);
+        let is_minor = 2.0 * used < self.mean(|it| it.sent);
+        let least = if is_minor { TOLERANCE_MAX } else { TOLERANCE_MIN };
+        let tolerance = base.max(2 * shared).clamp(least, TOLERANCE_MAX);
+        let before = std::mem::replace(&mut self.queue, queue);
+        self.queued_samples =
+            if queue > tolerance { self.queued_samples.saturating_add(1) } else { 0 };
+        let is_standing =
+            self.queued_samples >= STANDING_SAMPLES || before.min(queue) > TOLERANCE_MAX;
+        // A queue that is draining needs no further cut.
+        let is_draining = self.has_cut && queue < before.mul_f64(0.9);
+        let is_negligible =
+            self.limit.is_none() && used < NEGLIGIBLE_SHARE * self.mean(|it| it.sent);
+        if self.queued_samples == 0 {
+            self.raise(used, is_minor);
+        } else if is_standing && !is_draining && !is_negligible {
+            self.cut(queue, used);
+        }
+    }
+
+    fn cut(&mut self, queue: Duration, used: f64) {
+        if self.samples_since_cut < CUT_SAMPLES || used <= FLOOR_BYTES_PER_SECOND {
+            return;
+        }
+        let rate = self.limit.map_or(used, |limit| limit.min(used));
+        if !std::mem::replace(&mut self.has_cut, true) {
+            self.ceiling = rate;
+        }
+        let kept = (0.9 - queue.div_duration_f64(DRAIN_TIME)).max(0.5);
+        self.limit =
+            Some((kept * rate).max(FLOOR_SHARE * self.ceiling).max(FLOOR_BYTES_PER_SECOND));
+        (self.samples_since_cut, self.growth) = (0, GROWTH_MIN);
+    }
+
+    fn raise(&mut self, used: f64, is_minor: bool) {
+        self.has_cut = false;
+        let Some(limit) = self.limit else { return };
+        let is_used = used >= 0.8 * limit;
+        self.growth = if is_used { GROWTH_MAX.min(self.growth * ACCELERATION) } else { GROWTH_MIN };
+        let recovered = (limit * (1.0 + GROWTH_MAX)).min(SAFE_SHARE * self.ceiling);
+        let growth = if is_minor { self.growth.max(MINOR_GROWTH_MIN) } else { self.growth };
+        let raised = recovered.max(limit * (1.0 + growth));
+        self.limit = Some(raised).filter(|&it| it < LIFT_FACTOR * used.max(self.ceiling / 2.0));
+    }
+
+    fn mean(&self, figure: impl Fn(&LinkTraffic) -> f64) -> f64 {
+        self.traffic.iter().map(figure).sum::<f64>() / self.traffic.len().max(1) as f64
+    }
+}
+
+fn push_within<T>(samples: &mut VecDeque<T>, sample: T, count: usize) {
+    while samples.len() >= count {
+        samples.pop_front();
+    }
+    samples.push_back(sample);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// A link whose queue shows in the round trip one sample late. Figures are in bytes a second.
+    #[derive(Default)]
+    struct Link {
+        rate: BulkRate,
+        capacity: f64,
+        commits: f64,
+        queued_seconds: f64,
+        /// What the host adds to the round trip, and to its own timers.
+        lateness: Duration,
+        /// A queue that no limit on bytes shortens.
+        packet_queue: Duration,
+    }
+
+    impl Link {
+        fn of(capacity: f64, commits: f64) -> Self {
+            let mut link = Self { capacity, commits, ..Self::default() };
+            link.run(1, 0.0);
+            link
+        }
+
+        /// Returns the mean bulk rate, and the longest queue in seconds.
+        fn run(&mut self, seconds: u32, demand: f64) -> (f64, f64) {
+            let (mut total, mut longest) = (0.0, 0_f64);
+            for _ in 0..10 * seconds {
+                let bulk_sent = self.rate.limit().map_or(demand, |it| demand.min(it as f64));
+                let (sent, seen) = (bulk_sent + self.commits, self.queued_seconds);
+                self.queued_seconds = (seen + (sent / self.capacity - 1.0) / 10.0).max(0.0);
+                let round_trip = Some(
+                    2 * MS + Duration::from_secs_f64(seen) + 2 * self.lateness + self.packet_queue,
+                );
+                let delays =
+                    LinkDelays { round_trip, lateness: self.lateness, ..LinkDelays::default() };
+                self.rate.sample(LinkTraffic { sent, bulk_sent, bulk_received: 0.0 }, delays);
+                (total, longest) = (total + bulk_sent, longest.max(self.queued_seconds));
+            }
+            (total / f64::from(10 * seconds), longest)
+        }
+    }
+
+    #[test]
+    fn bulk_takes_most_of_what_commits_leave_and_keeps_the_queue_short_on_any_link() {
+        for capacity in [12e6, 70e6, 280e6, 3e9] {
+            let mut link = Link::of(capacity, capacity / 5.0);
+            link.run(10, 2.0 * capacity);
+            let (bulk, queue) = link.run(60, 2.0 * capacity);
+            assert!(bulk > 0.7 * capacity && queue < 0.05, "{bulk} of {capacity}, with {queue} s");
+            assert!(link.rate.report().is_full);
+        }
+    }
+
+    #[test]
+    fn a_busy_host_whose_link_has_room_is_never_limited() {
+        let mut link = Link::of(1e9, 1e8);
+        for millis in [0, 5, 40, 40, 300, 0] {
+            link.lateness = millis * MS;
+            assert_eq!(link.run(2, 3e8).0, 3e8);
+            assert_eq!(link.rate.limit(), None);
+        }
+    }
+
+    #[test]
+    fn readers_get_something_though_commits_alone_fill_the_link() {
+        let mut link = Link::of(70e6, 80e6);
+        link.run(5, 50e6);
+        assert!(link.run(30, 50e6).0 >= FLOOR_BYTES_PER_SECOND);
+    }
+
+    #[test]
+    fn the_limit_follows_a_link_that_slows_down_and_is_lifted_when_it_recovers() {
+        let mut link = Link::of(280e6, 10e6);
+        link.run(5, 100e6);
+        link.capacity = 70e6;
+        link.run(8, 100e6);
+        assert!(link.run(20, 100e6).1 < 0.05);
+        link.capacity = 280e6;
+        link.run(20, 100e6);
+        assert_eq!((link.rate.limit(), link.rate.report().is_full), (None, false));
+    }
+
+    #[test]
+    fn a_queue_of_commits_does_not_hold_back_a_few_readers() {
+        let mut link = Link::of(70e6, 14e6);
+        link.packet_queue = 20 * MS;
+        assert_eq!(link.run(5, 7e6).0, 7e6);
+        link.run(1, 3e6);
+        link.packet_queue = 200 * MS;
+        assert_eq!(link.run(3, 3e6).0, 3e6);
+    }
+
+    #[test]
+    fn bursts_that_pass_are_no_queue() {
+        let mut link = Link::of(70e6, 1e6);
+        let traffic = LinkTraffic { sent: 41e6, bulk_sent: 40e6, bulk_received: 0.0 };
+        for millis in [20, 20, 2, 90, 2].repeat(20) {
+            link.rate.sample(
+                traffic,
+                LinkDelays { round_trip: Some(millis * MS), ..LinkDelays::default() },
+            );
+            assert_eq!(link.rate.limit(), None);
+        }
+    }
+
+    #[test]
+    fn a_round_trip_that_rose_before_the_bulk_began_is_no_queue() {
+        let mut link = Link::of(280e6, 1e6);
+        link.packet_queue = 40 * MS;
+        link.run(2, 0.0);
+        assert_eq!(link.run(3, 200e6).0, 200e6);
+    }
+
+    #[test]
+    fn a_limit_that_was_far_too_low_is_gone_within_seconds() {
+        let mut link = Link::of(280e6, 1e6);
+        link.packet_queue = 40 * MS;
+        link.run(1, 5e6);
+        assert!(link.rate.limit() < Some(5_000_000) && link.rate.limit().is_some());
+        link.packet_queue = Duration::ZERO;
+        link.run(5, 200e6);
+        assert_eq!(link.run(1, 200e6).0, 200e6);
+    }
+}
