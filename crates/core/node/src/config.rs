@@ -58,6 +58,8 @@ pub struct NodeConfig {
     /// The rate at which the node receives snapshots from its peers. A group that is written
     /// faster than half of this is fetched at twice its rate of writes.
     pub transfer_bytes_per_second: u64,
+    /// The bytes of snapshots that may be on their way to the node, for all its groups together.
+    pub transfer_window_bytes: usize,
     /// The bytes of entries that may wait in memory for one group's snapshot.
     pub backlog_bytes: usize,
     /// Whether we have as few neighbours as in a large cluster, so that a small simulation can test that.

@@ -34,6 +34,7 @@ pub fn worker_state(worker: WorkerId) -> WorkerState {
         queued_bytes: 128 << 20,
         hot_batches_per_second: u32::MAX,
         transfer_bytes_per_second: 1,
+        transfer_window_bytes: 12 << 20,
         backlog_bytes: 1 << 20,
         has_few_neighbours: false,
     };

@@ -26,6 +26,8 @@ pub struct Shape {
     pub log_bytes: u64,
     pub usual_log_bytes: u64,
     pub slice_bytes: usize,
+    /// How many slices of snapshots may be on their way to one node.
+    pub transfer_window_slices: usize,
     pub backlog_bytes: usize,
     /// Whether nodes have as few neighbours as in a large cluster.
     pub has_few_neighbours: bool,
@@ -97,6 +99,7 @@ impl Shape {
             log_bytes: 1 << 30,
             usual_log_bytes: u64::MAX,
             slice_bytes: 256 << 10,
+            transfer_window_slices: 48,
             backlog_bytes: 512 << 20,
             has_few_neighbours: false,
             scrubs_log: false,
@@ -154,6 +157,7 @@ impl Shape {
             // An idle node fills the least of these in a few seconds.
             log_bytes: rng.pick(&[16 << 10, 64 << 10, 64 << 10, 256 << 10, 1 << 20, 1 << 30]),
             slice_bytes: rng.pick(&[60, 200, 1000, 256 << 10]),
+            transfer_window_slices: rng.pick(&[1, 8, 48]),
             scrubs_log: rng.percent(50),
             reuses_files: true,
             // It takes two sound clocks to outvote a wrong one.

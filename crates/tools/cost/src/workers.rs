@@ -245,6 +245,7 @@ fn config(id: NodeId, log_bytes: u64) -> NodeConfig {
         queued_bytes: 128 << 20,
         hot_batches_per_second: 4000,
         transfer_bytes_per_second: 1 << 30,
+        transfer_window_bytes: 12 << 20,
         backlog_bytes: 1 << 30,
         has_few_neighbours: false,
     }

@@ -6,16 +6,18 @@ use serde::{Deserialize, Serialize};
 use crate::Incarnation;
 use crate::record::LogId;
 
-/// A receiver's request for a chunk, or one of the sender's answers.
+/// A receiver's request for chunks, or one of the sender's answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TransferMessage {
-    /// Asks for the chunk at `from`, or else the first chunk, of a checkpoint that includes the
-    /// committed entry `min_entry`.
+    /// Acknowledges the file up to `from`, and asks for what follows, until the file includes the
+    /// committed entry `min_entry`. `None` is the file's start.
     Fetch {
         min_entry: LogId,
         from: Option<TransferCursor>,
-        /// The size of the chunk, in slices of a checkpoint.
-        slices: usize,
+        /// How many bytes beyond `from` may be in flight.
+        window: usize,
+        /// Whether to take the chunks in flight for lost, and go back to `from`.
+        rewinds: bool,
         /// The bytes of memory that the receiver has for the state.
         room: usize,
         /// Whether to keep the file even near the disk limit, and have new data refused instead.

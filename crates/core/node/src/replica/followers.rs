@@ -80,7 +80,8 @@ impl RaftGroup {
             {
                 continue;
             }
-            let window = self.log_samples.read_window(self.estimate_bytes(on_disk.clone(), cx));
+            let backlog = self.estimate_bytes(on_disk.clone(), cx);
+            let window = self.log_samples.read_window(backlog, self.are_commits_waiting());
             if progress.ins.count() >= window.messages || !self.may_send_old_entries(cx) {
                 continue;
             }

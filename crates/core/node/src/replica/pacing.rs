@@ -50,10 +50,12 @@ impl LogSamples {
     ///
     /// It is small for most groups, so that hundreds can catch up together without flooding the
     /// follower's node. It holds two periods of the group's writes, or a follower with a long round
-    /// trip would never gain on a hot group. It also holds a share of a large backlog, because a
-    /// new leader has no writes until that follower has caught up.
-    pub fn read_window(&self, backlog_bytes: usize) -> ReadWindow {
-        let bytes = (2 * self.proposed[0]).max(backlog_bytes / BACKLOG_PER_WINDOW);
+    /// trip would never gain on a hot group. A follower that a commit waits for gets the largest.
+    pub fn read_window(&self, backlog_bytes: usize, is_awaited: bool) -> ReadWindow {
+        let bytes = match is_awaited {
+            true => backlog_bytes,
+            false => (2 * self.proposed[0]).max(backlog_bytes / BACKLOG_PER_WINDOW),
+        };
         let message_bytes = (bytes / READS_MAX).clamp(MESSAGE_BYTES, MESSAGE_BYTES_MAX);
         ReadWindow { message_bytes, messages: (bytes / message_bytes).clamp(READS_MIN, READS_MAX) }
     }
@@ -74,8 +76,11 @@ impl RaftGroup {
     /// Whether more old entries may be sent now. They always may if commits are waiting for a
     /// follower.
     pub(super) fn may_send_old_entries(&self, cx: &mut Context) -> bool {
+        self.are_commits_waiting() || cx.state.catch_up.has_room(&cx.state.config, cx.now.instant)
+    }
+
+    pub(super) fn are_commits_waiting(&self) -> bool {
         self.raft.raft_log.committed < self.log_samples.last[0].min(self.last_log_id().index)
-            || cx.state.catch_up.has_room(&cx.state.config, cx.now.instant)
     }
 }
 
@@ -85,7 +90,7 @@ mod tests {
 
     fn window_bytes(proposed: usize, backlog: usize) -> usize {
         let samples = LogSamples { proposed: [proposed, 0], ..LogSamples::default() };
-        let ReadWindow { message_bytes, messages } = samples.read_window(backlog);
+        let ReadWindow { message_bytes, messages } = samples.read_window(backlog, false);
         message_bytes * messages
     }
 
@@ -95,5 +100,11 @@ mod tests {
         assert_eq!(window_bytes(2 << 20, 0), 4 << 20);
         assert_eq!(window_bytes(0, 64 << 20), 2 << 20);
         assert_eq!(window_bytes(1 << 30, 1 << 30), 8 << 20);
+    }
+
+    #[test]
+    fn a_backlog_that_a_commit_waits_for_gets_the_largest_window() {
+        let window = LogSamples::default().read_window(16 << 20, true);
+        assert_eq!(window.message_bytes * window.messages, 8 << 20);
     }
 }

@@ -18,7 +18,6 @@ use kore_partition::{RaftGroupState, rare};
 use rand::Rng;
 
 use super::cut::HeldCut;
-use super::snapshot_transfer::ChunkReads;
 use super::tier::SavedLists;
 use crate::context::Context;
 use crate::local_message::LocalMessage;
@@ -90,7 +89,6 @@ pub(super) struct CheckpointScheduler {
     /// The state at a backup's cut. It begins with the file, so it pins the file, and is dropped
     /// with it.
     pub cut: Option<Box<HeldCut>>,
-    pub reads: ChunkReads,
 }
 
 /// A checkpoint that is under way. One of its slices is being written, or room is being reserved.
@@ -134,7 +132,6 @@ impl CheckpointScheduler {
             fetched_until: Instant::default(),
             kept_until: Instant::default(),
             cut: None,
-            reads: ChunkReads::default(),
         }
     }
 

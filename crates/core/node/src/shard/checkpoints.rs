@@ -6,7 +6,7 @@ use kore_partition::rare;
 
 use super::applier::Applier;
 use super::raft_group_replica::RaftGroupReplica;
-use super::snapshot_transfer::{CHUNK_SLICES_MAX, SnapshotTransfer, TransferThrottle};
+use super::snapshot_transfer::{SnapshotTransfer, TransferThrottle};
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::memory::MemoryBudget;
@@ -17,11 +17,12 @@ use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
 /// The most of the log that a rewrite withholds from writers as it begins.
 const WITHHELD_LOG: f64 = 0.2;
 
-/// A peer's request for a chunk. See [`TransferMessage::Fetch`].
+/// A peer's request for chunks. See [`TransferMessage::Fetch`].
 struct Fetch {
     index: LogIndex,
     from: Option<TransferCursor>,
-    slices: usize,
+    window: usize,
+    rewinds: bool,
     room: usize,
     must_keep: bool,
 }
@@ -217,7 +218,6 @@ impl RaftGroupReplica {
         let lacks_room = self.is_backlog_full(cx) || needs_memory || (is_short && pins_log);
         if self.raft.is_log_uncounted() && lacks_room {
             rare!("a restoring replica dropped its backlog");
-            self.transfer.iter_mut().for_each(|it| it.speed_up());
             self.raft.skip_committed(cx);
             self.applier.drop_backlog_through(LogIndex::MAX);
         } else if self.raft.is_log_uncounted() && pins_log && self.gap().is_some() {
@@ -270,7 +270,8 @@ impl RaftGroupReplica {
         let entry = self.transfer.as_ref().and_then(|_| self.entry_to_fetch());
         let room = entry.map_or(0, |_| self.room_for_transfer(&cx.state.limits.memory));
         if let Some((transfer, entry)) = self.transfer.as_mut().zip(entry) {
-            transfer.request_next_chunk(entry, self.raft.leader(), room, throttle, cx);
+            let is_needed = self.raft.may_hold_up_group();
+            transfer.request_chunks(entry, self.raft.leader(), room, is_needed, throttle, cx);
         }
     }
 
@@ -313,9 +314,11 @@ impl RaftGroupReplica {
         if self.raft.has_diverged() {
             return;
         }
-        if let TransferMessage::Fetch { min_entry, from, slices, room, must_keep } = message {
+        if let TransferMessage::Fetch { min_entry, from, window, rewinds, room, must_keep } =
+            message
+        {
             self.raft.learn_committed(min_entry);
-            let fetch = Fetch { index: min_entry.index(), from, slices, room, must_keep };
+            let fetch = Fetch { index: min_entry.index(), from, window, rewinds, room, must_keep };
             return self.serve_snapshot(peer, fetch, cx);
         }
         let entry = self.entry_to_fetch();
@@ -346,23 +349,40 @@ impl RaftGroupReplica {
         chunk: Option<SnapshotChunk>,
         cx: &mut Context,
     ) {
-        self.checkpoints.reads.end(to, from);
+        let (group, stream) = (self.applier.state.id().into(), self.snapshot_streams.to(to));
         let incarnation = cx.state.config.incarnation;
         let position = |cursor| TransferCursor { incarnation, cursor };
+        let is_wanted = stream.end_read(from);
         let message = match (chunk, from.map(position)) {
+            _ if !is_wanted => return self.read_next_chunk(to, cx),
             (Some(SnapshotChunk { blocks, next }), from) if !blocks.is_empty() => {
+                stream.note_sent(next);
+                self.read_next_chunk(to, cx);
+                cx.effects.push(Effect::SnapshotSent(blocks.iter().map(|it| it.len()).sum()));
                 TransferMessage::Chunk { from, blocks, next: position(next) }
             }
+            // The chunks in flight may be all that the peer needs.
+            _ if !stream.is_idle() => return,
             (None, Some(from)) => TransferMessage::FileReplaced(from),
             _ => TransferMessage::NotReady,
         };
-        cx.send(to, self.applier.state.id().into(), PeerMessage::Transfer(message));
+        cx.send(to, group, PeerMessage::Transfer(message));
+    }
+
+    fn read_next_chunk(&mut self, to: NodeId, cx: &mut Context) {
+        let stream = self.snapshot_streams.to(to);
+        if let Some((from, max_bytes)) =
+            stream.begin_read(cx.state.config.slice_bytes, cx.now.instant)
+        {
+            let task = CheckpointTask::Read { to, from, max_bytes };
+            cx.effects.push(Effect::Checkpoint { group: self.applier.state.id(), task });
+        }
     }
 
     /// Answers a peer that needs a snapshot which includes the entry at `index`. It is sent the
     /// checkpoints that we have while we write the one that it needs.
     fn serve_snapshot(&mut self, to: NodeId, fetch: Fetch, cx: &mut Context) {
-        let Fetch { index, from, slices, room, must_keep } = fetch;
+        let Fetch { index, from, window, rewinds, room, must_keep } = fetch;
         let group = self.applier.state.id();
         let stale = from.filter(|from| from.incarnation != cx.state.config.incarnation);
         let (is_applied, is_saved) =
@@ -383,13 +403,8 @@ impl RaftGroupReplica {
         } else if from.is_none() && self.checkpoints.shrinks_to(room, &self.applier.state, cx) {
             TransferMessage::NotReady
         } else if self.checkpoints.pin_file_for_peer(read, must_keep, &self.applier.state, cx) {
-            let max_bytes = slices.clamp(1, CHUNK_SLICES_MAX) * cx.state.config.slice_bytes;
-            let from = from.map(|it| it.cursor);
-            if self.checkpoints.reads.begin(to, from, cx.now.instant) {
-                let task = CheckpointTask::Read { to, from, max_bytes };
-                cx.effects.push(Effect::Checkpoint { group, task });
-            }
-            return;
+            self.snapshot_streams.to(to).acknowledge(from.map(|it| it.cursor), window, rewinds);
+            return self.read_next_chunk(to, cx);
         } else {
             TransferMessage::NotReady
         };

@@ -48,16 +48,19 @@ impl Shard {
         self.maintenance.cache_share =
             (bytes > budget).then(|| budget / self.replicas.iter().len());
         self.maintenance.permits = CheckpointPermits::left(self.replicas.iter(), cx);
-        // Start from a random replica, or the last ones would never get a permit.
+        // Start from a random replica, or the last ones would never get a permit. Those that a commit
+        // waits for go first.
         let mut replicas: Vec<_> = self.replicas.iter_mut().collect();
         let first = cx.state.rng.random_range(0..replicas.len().max(1));
         replicas.rotate_left(first);
+        replicas.sort_by_key(|it| !it.raft.may_hold_up_group());
         for replica in replicas {
             replica.advance_restore(&mut self.maintenance.permits, cx);
         }
         self.start_checkpoints(cx);
         self.report_sizes(cx);
-        let is_fetching = self.replicas.iter().any(|replica| replica.is_fetching_snapshot());
+        let fetching = self.replicas.iter().filter(|replica| replica.is_fetching_snapshot());
+        let is_fetching = self.throttle.count(fetching.map(|it| it.raft.may_hold_up_group())) > 0;
         if std::mem::replace(&mut cx.state.is_fetching_snapshot, is_fetching) != is_fetching {
             cx.send_to_shards(&LocalMessage::Fetching(cx.state.worker, is_fetching));
         }

@@ -47,6 +47,7 @@ mod scans;
 mod shared_events;
 mod snapshot_leases;
 mod snapshot_steps;
+mod snapshot_streams;
 mod snapshot_transfer;
 mod stale_state;
 mod tears;

@@ -13,6 +13,7 @@ use super::leadership::Leadership;
 use super::rebuild::RebuildRecord;
 use super::scans::{PendingScan, Scanner};
 use super::snapshot_steps::SnapshotSteps;
+use super::snapshot_streams::SnapshotStreams;
 use super::snapshot_transfer::SnapshotTransfer;
 use super::tears::{TearReports, is_torn};
 use super::unloading::OwnFileRead;
@@ -30,6 +31,7 @@ pub(super) struct RaftGroupReplica {
     pub checkpoints: CheckpointScheduler,
     pub backup_log: BackupLog,
     pub transfer: Option<Box<SnapshotTransfer>>,
+    pub snapshot_streams: SnapshotStreams,
     pub own_file_read: Option<Box<OwnFileRead>>,
     /// An entry at which the leader's state was smaller than one that we have no room to save.
     pub smaller_state: Option<LogId>,
@@ -79,6 +81,7 @@ impl RaftGroupReplica {
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
             backup_log: backup_log.after_replay(cx.now.instant),
             transfer: None,
+            snapshot_streams: SnapshotStreams::default(),
             own_file_read: None,
             smaller_state: None,
             backlog_base: None,

@@ -1,11 +1,13 @@
-//! Fetches a snapshot of a Raft group, which is a peer's checkpoint file, one chunk at a time. See
-//! `journal/catch-up.md`.
+//! Fetches a snapshot of a Raft group, which is a peer's checkpoint file. See `journal/catch-up.md`
+//! and `journal/snapshot-window.md`.
 //!
-//! `shard/checkpoints.rs` has the sender's side, and installs the result.
+//! `shard/snapshot_streams.rs` has the sender's side, and `shard/checkpoints.rs` installs the result.
 //!
-//! The receiver asks for each chunk. So it sets the pace, a lost message costs one chunk, and the
-//! sender keeps no position. Followers are asked before the leader, which has other work.
+//! The receiver grants a *window* of bytes that may be in flight, and so sets the pace. The window
+//! begins at one slice, grows with each chunk, and begins again when a chunk is lost. The peer whose
+//! link has most room is asked first.
 //!
+//! - A node's transfers share one window, and those that a commit waits for take it all.
 //! - The sender's file grows with the group's writes, so a transfer must outrun those. It may
 //!   always fetch twice what is committed meanwhile, and only the rest counts against the node's rate.
 //! - A sender that sends nothing is replaced, whatever it answers.
@@ -18,11 +20,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_model::{Instant, LogIndex, NodeId, RaftGroupId};
 use kore_partition::{CheckpointLoader, RaftGroupState, rare};
 use rand::Rng;
 
-use crate::CheckpointCursor;
+use crate::Effect;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::message::{TransferCursor, TransferMessage};
@@ -42,8 +45,13 @@ const CHECKPOINT_WAIT: Duration = Duration::from_secs(5);
 const CHECKPOINT_WAIT_DOUBLINGS_MAX: usize = 4;
 /// The bytes that may be fetched, whatever the rate, for each byte that is committed.
 const EARNED_PER_BYTE: usize = 2;
-/// A chunk grows to this many slices if round trips keep the transfer from outrunning the writes.
-pub(super) const CHUNK_SLICES_MAX: usize = 8;
+/// How many slices a transfer may have earned and not used.
+const EARNED_SLICES_MAX: usize = 16;
+/// The window is at most what the node's rate allows in this time.
+const WINDOW_TIME: Duration = Duration::from_millis(100);
+/// Senders are compared in steps of so many bytes a second. So idle ones tie, and each group's follower
+/// sends, which spreads the transfers over their connections.
+const LOAD_STEP: u64 = 10_000_000;
 /// A transfer counts as stuck once this many senders have failed it.
 const STUCK_AFTER_TRIES: usize = 2;
 /// How long a transfer that has run out of memory keeps what it has loaded. It is drawn at random, so
@@ -58,6 +66,8 @@ pub(super) struct SnapshotTransfer {
     loader: CheckpointLoader,
     /// How many senders have been tried before this one.
     tries: usize,
+    /// Those of them that are passed over, until every peer has had its turn.
+    tried: Vec<NodeId>,
     sender: Option<NodeId>,
     sender_timeout: Duration,
     /// The senders that were replaced for their silence, since the timeout last doubled.
@@ -78,29 +88,15 @@ pub(super) struct SnapshotTransfer {
     next_request_at: Instant,
     /// The bytes that may be fetched whatever the throttle says.
     earned: usize,
-    chunk_slices: usize,
+    /// The window that the chunks since the last loss have earned.
+    window: usize,
+    /// Whether the sender has answered since the last request.
+    is_answered: bool,
+    /// The chunks that have overtaken the next one, by their offsets, with their ends.
+    early: BTreeMap<u64, (Vec<Bytes>, TransferCursor)>,
     /// When to give up what is loaded, if memory has run out.
     gives_up_at: Option<Instant>,
     is_too_large: bool,
-}
-
-/// The chunks that a sender's disk is reading, and since when. If each request that is sent again
-/// were read again, a slow disk's queue would grow until every receiver gave up and started afresh.
-#[derive(Debug, Default)]
-pub(super) struct ChunkReads(Vec<(NodeId, Option<CheckpointCursor>, Instant)>);
-
-impl ChunkReads {
-    /// Notes a read, and returns false if the same one is under way.
-    pub fn begin(&mut self, to: NodeId, from: Option<CheckpointCursor>, now: Instant) -> bool {
-        self.0.retain(|&(.., since)| now - since < SENDER_TIMEOUT_MAX);
-        let is_new = !self.0.iter().any(|it| (it.0, it.1) == (to, from));
-        self.0.extend(is_new.then_some((to, from, now)));
-        is_new
-    }
-
-    pub fn end(&mut self, to: NodeId, from: Option<CheckpointCursor>) {
-        self.0.retain(|it| (it.0, it.1) != (to, from));
-    }
 }
 
 /// Limits all of a shard's transfers together to its share of the node's rate, which the shards
@@ -109,12 +105,40 @@ impl ChunkReads {
 pub(super) struct TransferThrottle {
     /// When the rate allows the next request, given the bytes received so far.
     clear_at: Instant,
+    /// How many transfers the shard has, and for how many of them a commit waits.
+    transfers: usize,
+    needed: usize,
 }
 
 impl TransferThrottle {
-    fn charge(&mut self, bytes: usize, cx: &Context) {
+    /// Takes whether a commit waits for each of the shard's transfers, and returns how many it has.
+    pub fn count(&mut self, are_needed: impl Iterator<Item = bool>) -> usize {
+        let add = |(all, needed), is_needed| (all + 1, needed + usize::from(is_needed));
+        (self.transfers, self.needed) = are_needed.fold((0, 0), add);
+        self.transfers
+    }
+
+    /// One transfer's part of the node's window.
+    fn window_share(&self, is_needed: bool, cx: &Context) -> usize {
+        let sharers = match self.needed {
+            0 => self.transfers.max(1),
+            needed if is_needed => needed,
+            _ => return 0,
+        };
+        let by_rate = (Self::rate(cx) * WINDOW_TIME.as_secs_f64()) as usize;
         let shards = cx.state.fetching_shards.len().max(1);
-        let seconds = (bytes * shards) as f64 / cx.state.config.transfer_bytes_per_second as f64;
+        by_rate.min(cx.state.config.transfer_window_bytes / shards) / sharers
+    }
+
+    /// The shard's bytes a second.
+    fn rate(cx: &Context) -> f64 {
+        let limit = cx.state.health.bulk_limit.unwrap_or(u64::MAX);
+        let shards = cx.state.fetching_shards.len().max(1);
+        cx.state.config.transfer_bytes_per_second.min(limit) as f64 / shards as f64
+    }
+
+    fn charge(&mut self, bytes: usize, cx: &Context) {
+        let seconds = bytes as f64 / Self::rate(cx);
         // Requests are sent only at ticks, so up to two ticks of unused rate are kept as credit.
         let credit = Instant(cx.now.instant.0.saturating_sub(20_000));
         self.clear_at = self.clear_at.max(credit) + Duration::from_secs_f64(seconds);
@@ -131,6 +155,7 @@ impl SnapshotTransfer {
             id,
             loader,
             tries: 0,
+            tried: Vec::new(),
             sender: None,
             sender_timeout: SENDER_TIMEOUT,
             silent: Vec::new(),
@@ -143,7 +168,9 @@ impl SnapshotTransfer {
             last_heard: now,
             next_request_at: now,
             earned: 0,
-            chunk_slices: 1,
+            window: 0,
+            is_answered: false,
+            early: BTreeMap::new(),
             gives_up_at: None,
             is_too_large: false,
         }
@@ -151,7 +178,7 @@ impl SnapshotTransfer {
 
     /// Notes that the Raft group has committed an entry of this size.
     pub fn note_committed(&mut self, bytes: usize, cx: &Context) {
-        let unused_max = 2 * CHUNK_SLICES_MAX * cx.state.config.slice_bytes;
+        let unused_max = EARNED_SLICES_MAX * cx.state.config.slice_bytes;
         self.earned = self.earned.min(unused_max) + EARNED_PER_BYTE * bytes;
         self.gained -= if self.cursor.is_some() { bytes as isize } else { 0 };
     }
@@ -170,12 +197,14 @@ impl SnapshotTransfer {
         self.is_too_large || self.gives_up_at.is_some()
     }
 
-    /// Asks for the next chunk, if the throttle, the timers and `room` bytes of memory allow.
-    pub fn request_next_chunk(
+    /// Asks for more chunks, if the throttle, the timers and `room` bytes of memory allow. `is_needed`
+    /// says that a commit may be waiting for this replica.
+    pub fn request_chunks(
         &mut self,
         min_entry: LogId,
         leader: Option<NodeId>,
         room: usize,
+        is_needed: bool,
         throttle: &TransferThrottle,
         cx: &mut Context,
     ) {
@@ -191,7 +220,7 @@ impl SnapshotTransfer {
         if self.time_at_last_rate().is_some_and(|time| now - self.first_chunk_at > time)
             && self.must_keep(now)
         {
-            self.earned = self.earned.max(self.chunk_slices * cx.state.config.slice_bytes);
+            self.earned = self.earned.max(self.window).max(cx.state.config.slice_bytes);
         }
         if (now < throttle.clear_at && self.earned == 0) || !cx.state.limits.memory.may_spend(room)
         {
@@ -207,16 +236,32 @@ impl SnapshotTransfer {
             self.try_another(cx);
         }
         if self.sender.is_none() {
-            let mut peers = cx.peers(self.id.into());
-            peers.sort_by_key(|&peer| Some(peer) == leader);
-            self.sender = peers.into_iter().cycle().nth(self.tries);
+            self.sender = self.choose_sender(leader, cx);
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.next_request_at) {
             self.next_request_at = now + RESEND_TIMEOUT;
-            let (from, slices, must_keep) = (self.cursor, self.chunk_slices, self.must_keep(now));
-            let fetch = TransferMessage::Fetch { min_entry, from, slices, room, must_keep };
+            let rewinds = !std::mem::take(&mut self.is_answered);
+            // A group that is written fast needs more than its share to outrun the writes.
+            let allowed = throttle.window_share(is_needed, cx) + self.earned / 2;
+            let allowed = allowed.min(cx.state.config.transfer_window_bytes).min(room / 4);
+            self.window = if rewinds { 0 } else { self.window.min(allowed) };
+            let (from, window, must_keep) = (self.cursor, self.window, self.must_keep(now));
+            let fetch =
+                TransferMessage::Fetch { min_entry, from, window, rewinds, room, must_keep };
             cx.send(sender, self.id.into(), PeerMessage::Transfer(fetch));
         }
+    }
+
+    /// Of the peers that have yet to have their turn, the one whose link has most room.
+    fn choose_sender(&mut self, leader: Option<NodeId>, cx: &Context) -> Option<NodeId> {
+        let (peers, health) = (cx.peers(self.id.into()), &cx.state.health);
+        if peers.iter().all(|peer| self.tried.contains(peer)) {
+            self.tried.clear();
+        }
+        peers.into_iter().filter(|peer| !self.tried.contains(peer)).min_by_key(|&peer| {
+            let (link, leads) = (health.link_of(peer), Some(peer) == leader);
+            (health.silent_peers.contains(&peer), link.is_full, link.load(leads) / LOAD_STEP, leads)
+        })
     }
 
     /// Whether to ask the sender to keep its file, though that may hold up writes.
@@ -248,36 +293,33 @@ impl SnapshotTransfer {
         match message {
             _ if self.sender != Some(sender) => {}
             TransferMessage::Chunk { from, blocks, next } if from == self.cursor => {
-                // A chunk must not take so long that its request is sent again.
-                if now - self.last_progress > RESEND_TIMEOUT {
-                    self.chunk_slices = self.chunk_slices.div_ceil(2);
-                }
                 if from.is_none() {
                     self.first_chunk_at = now;
                 }
-                (self.last_progress, self.last_heard) = (now, now);
-                (self.cursor, self.next_request_at, self.is_too_large) = (Some(next), now, false);
-                for block in blocks {
-                    cx.state.limits.memory.spend(block.len());
-                    self.fetched += block.len();
-                    self.gained += block.len() as isize;
-                    throttle.charge(block.len().saturating_sub(self.earned), cx);
-                    self.earned = self.earned.saturating_sub(block.len());
-                    cx.state.transfer_stats.bytes += block.len() as u64;
-                    self.loader.load(&block).expect("a peer saved it, and checked it");
-                    if self.loader.index() >= Some(index) {
+                (self.last_progress, self.last_heard, self.next_request_at) = (now, now, now);
+                (self.is_answered, self.is_too_large) = (true, false);
+                let mut chunk = Some((blocks, next));
+                while let Some((blocks, next)) = chunk {
+                    self.cursor = Some(next);
+                    if blocks.iter().any(|block| self.load(block, throttle, cx) >= Some(index)) {
                         cx.state.transfer_stats.finished += 1;
-                        let next = Self { tries: self.tries, ..Self::new(self.id, cx) };
+                        let tried = std::mem::take(&mut self.tried);
+                        let next = Self { tries: self.tries, tried, ..Self::new(self.id, cx) };
                         return std::mem::replace(self, next).loader.finish();
                     }
+                    self.early = self.early.split_off(&next.cursor.offset);
+                    chunk = self.early.remove(&next.cursor.offset);
                 }
+            }
+            TransferMessage::Chunk { from: Some(from), blocks, next } => {
+                self.keep_if_early(from, blocks, next, cx)
             }
             TransferMessage::NotReady => {
                 let wait = CHECKPOINT_WAIT * (1 << self.tries.min(CHECKPOINT_WAIT_DOUBLINGS_MAX));
                 if self.cursor.is_some() && now - self.last_progress < wait {
                     self.last_heard = now;
                 }
-                self.next_request_at = now + POLL_PERIOD;
+                (self.is_answered, self.next_request_at) = (true, now + POLL_PERIOD);
             }
             // A sender that is near its disk limit would do it again.
             TransferMessage::FileReplaced(cursor) if Some(cursor) == self.cursor => {
@@ -307,9 +349,43 @@ impl SnapshotTransfer {
         None
     }
 
-    /// Asks for larger chunks from now on, because the writes have outrun the transfer.
-    pub fn speed_up(&mut self) {
-        self.chunk_slices = CHUNK_SLICES_MAX.min(2 * self.chunk_slices);
+    /// Loads the next block, and returns the index of the last whole checkpoint so far.
+    fn load(
+        &mut self,
+        block: &Bytes,
+        throttle: &mut TransferThrottle,
+        cx: &mut Context,
+    ) -> Option<LogIndex> {
+        let bytes = block.len();
+        cx.state.limits.memory.spend(bytes);
+        self.fetched += bytes;
+        self.gained += bytes as isize;
+        self.window += 2 * bytes;
+        throttle.charge(bytes.saturating_sub(self.earned), cx);
+        self.earned = self.earned.saturating_sub(bytes);
+        cx.state.transfer_stats.bytes += bytes as u64;
+        cx.effects.push(Effect::SnapshotReceived(bytes));
+        self.loader.load(block).expect("a peer saved it, and checked it");
+        self.loader.index()
+    }
+
+    /// Keeps a later chunk of the file that we are loading, as far as a window holds them.
+    fn keep_if_early(
+        &mut self,
+        from: TransferCursor,
+        blocks: Vec<Bytes>,
+        next: TransferCursor,
+        cx: &Context,
+    ) {
+        let is_ahead = self.cursor.is_some_and(|ours| {
+            (ours.incarnation, ours.cursor.file) == (from.incarnation, from.cursor.file)
+                && ours.cursor.offset < from.cursor.offset
+        });
+        let held = self.early.values().flat_map(|(blocks, _)| blocks).chain(&blocks);
+        if is_ahead && held.map(Bytes::len).sum::<usize>() <= cx.state.config.transfer_window_bytes
+        {
+            self.early.insert(from.cursor.offset, (blocks, next));
+        }
     }
 
     pub fn try_another(&mut self, cx: &mut Context) {
@@ -317,15 +393,17 @@ impl SnapshotTransfer {
         let (sender_timeout, silent) = (self.sender_timeout, std::mem::take(&mut self.silent));
         self.replaced_by.retain(|&node, _| Some(node) != self.sender);
         let (tries, replaced_by) = (self.tries + 1, std::mem::take(&mut self.replaced_by));
-        *self = Self { tries, sender_timeout, silent, replaced_by, ..Self::new(self.id, cx) };
+        let tried = self.tried.iter().copied().chain(self.sender).collect();
+        *self =
+            Self { tries, tried, sender_timeout, silent, replaced_by, ..Self::new(self.id, cx) };
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::WorkerId;
     use crate::fixture::{NOW, worker_state};
+    use crate::{CheckpointCursor, WorkerId};
 
     /// The pass has fetched a second's worth at its last rate, and the throttle allows nothing.
     #[test]
@@ -345,9 +423,48 @@ mod tests {
                 ..SnapshotTransfer::new(RaftGroupId(0), cx)
             };
             cx.now.instant = NOW.instant + Duration::from_millis(millis);
-            let throttle = TransferThrottle { clear_at: NOW.instant + Duration::from_secs(60) };
-            transfer.request_next_chunk(LogId::default(), None, usize::MAX, &throttle, cx);
+            let throttle = TransferThrottle {
+                clear_at: NOW.instant + Duration::from_secs(60),
+                ..TransferThrottle::default()
+            };
+            transfer.request_chunks(LogId::default(), None, usize::MAX, false, &throttle, cx);
             assert_eq!(!cx.effects.is_empty(), asks, "after {millis} ms");
         }
+    }
+
+    #[test]
+    fn a_transfer_that_a_commit_waits_for_takes_the_whole_window() {
+        let state = &mut worker_state(WorkerId(1));
+        state.config.transfer_bytes_per_second = 1 << 30;
+        let cx = &Context { now: NOW, state, effects: &mut Vec::new() };
+        let (mut throttle, window) =
+            (TransferThrottle::default(), cx.state.config.transfer_window_bytes);
+        throttle.count([false; 3].into_iter());
+        assert_eq!(throttle.window_share(false, cx), window / 3);
+        throttle.count([false, true, false].into_iter());
+        assert_eq!([true, false].map(|it| throttle.window_share(it, cx)), [window, 0]);
+    }
+
+    /// A sender that has restarted, or replaced its file, may still have chunks on their way.
+    #[test]
+    fn only_a_window_of_the_file_being_loaded_waits_for_its_turn() {
+        let state = &mut worker_state(WorkerId(1));
+        state.config.transfer_window_bytes = 20;
+        let ours = state.config.incarnation;
+        let at = |incarnation, file, offset| TransferCursor {
+            incarnation,
+            cursor: CheckpointCursor { file, offset },
+        };
+        let cx = &Context { now: NOW, state, effects: &mut Vec::new() };
+        let mut transfer = SnapshotTransfer {
+            cursor: Some(at(ours, 1, 10)),
+            ..SnapshotTransfer::new(RaftGroupId(0), cx)
+        };
+        let strangers =
+            [at(crate::Incarnation(ours.0 ^ 1), 1, 11), at(ours, 2, 12), at(ours, 1, 0)];
+        for from in strangers.into_iter().chain([20, 30, 40].map(|offset| at(ours, 1, offset))) {
+            transfer.keep_if_early(from, vec![vec![0; 10].into()], from, cx);
+        }
+        assert_eq!(Vec::from_iter(transfer.early.into_keys()), [20, 30]);
     }
 }

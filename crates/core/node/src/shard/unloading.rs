@@ -12,10 +12,12 @@ use bytes::Bytes;
 use kore_partition::{CheckpointLoader, rare};
 
 use super::raft_group_replica::RaftGroupReplica;
-use super::snapshot_transfer::CHUNK_SLICES_MAX;
 use crate::context::Context;
 use crate::memory::MemoryBudget;
 use crate::{CheckpointCursor, CheckpointTask, Effect, SnapshotChunk};
+
+/// How many slices of our own file are read at a time.
+const READ_SLICES: usize = 8;
 
 /// A pass through our own checkpoint file. One read is under way, from `cursor`.
 pub(super) struct OwnFileRead {
@@ -124,7 +126,7 @@ impl RaftGroupReplica {
 
     fn read_own_file(&mut self, read: OwnFileRead, cx: &mut Context) {
         // The whole group waits for a reload, and each read takes its turn at the disk.
-        let slices = if read.loader.is_some() { CHUNK_SLICES_MAX } else { 1 };
+        let slices = if read.loader.is_some() { READ_SLICES } else { 1 };
         let (group, max_bytes) = (self.id(), slices * cx.state.config.slice_bytes);
         let (to, from) = (cx.id(), read.cursor);
         let task = CheckpointTask::Read { to, from, max_bytes };

@@ -72,6 +72,7 @@ fn config(id: u32) -> NodeConfig {
         queued_bytes: 128 << 20,
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1,
+        transfer_window_bytes: 12 << 20,
         backlog_bytes: 1 << 20,
         has_few_neighbours: false,
     }

@@ -62,6 +62,8 @@ use crate::tier::DiskPlace;
 /// smaller under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
+/// It carries 400 MB a second at a round trip of 30 ms, and fits in one connection's backlog.
+const TRANSFER_WINDOW_BYTES: usize = 12 << 20;
 /// A log usually takes a quarter of its limit, or this much. See `journal/small-log.md`.
 const USUAL_LOG_BYTES_MIN: u64 = 512 << 20;
 /// The jobs that a shard admits in one iteration. Fewer arrive unless the node is overloaded. With
@@ -394,6 +396,7 @@ fn node_config(options: &ServerConfig, id: NodeId, fence: &Fence, disk: DiskStat
             .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
         hot_batches_per_second: options.hot_partition_rate,
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
+        transfer_window_bytes: TRANSFER_WINDOW_BYTES,
         // Ten seconds of the hottest partition that we expect.
         backlog_bytes: 512 << 20,
         has_few_neighbours: false,

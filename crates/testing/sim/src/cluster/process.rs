@@ -311,6 +311,7 @@ impl Cluster {
             queued_bytes: self.shape.queued_bytes,
             hot_batches_per_second: self.shape.hot_batches_per_second,
             transfer_bytes_per_second: self.rng.pick(&[100 << 10, 100 << 20]),
+            transfer_window_bytes: self.shape.transfer_window_slices * self.shape.slice_bytes,
             backlog_bytes: self.shape.backlog_bytes,
             has_few_neighbours: self.shape.has_few_neighbours,
         };

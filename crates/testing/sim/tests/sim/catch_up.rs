@@ -27,7 +27,8 @@ fn one_pass_is_enough_while_writes_go_on() -> Judgement {
 #[test]
 fn one_pass_is_enough_though_the_backlog_overflows() -> Judgement {
     (0..8).try_for_each(|seed| {
-        let shape = Shape { backlog_bytes: 20 * ROW_BYTES, ..Story::shape(1) };
+        let shape =
+            Shape { backlog_bytes: 20 * ROW_BYTES, transfer_window_slices: 4, ..Story::shape(1) };
         let mut story = Story::shaped(shape, seed)?.leave_b_behind()?;
         let writes = story.writes;
         story.world.cluster.start(story.b);

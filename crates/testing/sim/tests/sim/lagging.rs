@@ -46,8 +46,9 @@ impl Story {
         Self::shaped(Self::shape(partitions), seed)
     }
 
+    /// One chunk is in flight at a time, so that a transfer outlasts many writes.
     pub fn shape(partitions: u32) -> Shape {
-        let plain = Shape::plain(3, partitions);
+        let plain = Shape { transfer_window_slices: 1, ..Shape::plain(3, partitions) };
         Shape { log_bytes: LOG_BYTES, segment_bytes: 4096, slice_bytes: 500, ..plain }
     }
 

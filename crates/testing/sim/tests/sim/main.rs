@@ -62,6 +62,7 @@ mod slow_node;
 mod small_log;
 mod snapshot_cuts;
 mod snapshot_steps;
+mod snapshot_window;
 mod transactions;
 mod trap;
 mod trust_disk;
