@@ -2,12 +2,13 @@
 //! preferred read replica, but it goes by load and not by rack. It does no IO.
 //!
 //! A follower learns of a commit only with later entries, so its events are timely only while the
-//! partition is busy. That is also when the leader most needs help. So a leader redirects to its
-//! followers:
+//! partition is busy. That is also when the leader most needs help. So a leader may redirect:
 //!
-//! - all readers of a hot partition;
-//! - most readers of a busy partition that has many;
+//! - the readers of a hot partition;
+//! - the readers of a busy partition, if it has many or the leader's link is full;
 //! - readers who are replaying old events.
+//!
+//! [`super::reader_placement`] then chooses the replica, which may be the leader after all.
 //!
 //! A follower sends a reader back once the reason is gone, or if the follower itself lags. It also
 //! sends back a reader of a hot partition that is losing ground, which another may have room for. Both
@@ -17,14 +18,15 @@
 //! before it is redirected, so it makes progress however often that happens. See
 //! `journal/fan-out.md` and `journal/consumers-on-a-wide-cluster.md`.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kore_model::{NodeId, Offset, PartitionId, Timestamp};
+use kore_model::{Offset, Timestamp};
 use kore_records::RecordBatch;
-use kore_wire::Page;
+use kore_wire::{KEEP_ALIVE, Page};
 
+/// Larger events count as one for each so many bytes, in all the limits on a review's events.
+const EVENT_BYTES: usize = 512;
 /// A leader serves up to this many readers of a busy partition without redirecting any.
 const LEADER_READERS_MAX: usize = 16;
 /// A partition is busy while it has this many events between reviews, which makes a thousand a
@@ -59,6 +61,8 @@ const LOST_GROUND: Duration = Duration::from_millis(50);
 pub struct ReaderStats {
     /// The events sent to the reader since the last review.
     events_sent: u64,
+    /// The bytes sent to it since then, and in the two periods before.
+    bytes_sent: [u64; 3],
     /// At a leader, how many reviews in a row found the partition busy.
     busy_reviews: usize,
     /// At a follower, whether the last review found that no events had been sent.
@@ -75,16 +79,12 @@ pub struct ReaderStats {
     earlier_lag: Option<(Timestamp, Duration)>,
 }
 
-/// Hands each partition's readers to its followers in turn, so that they get equal shares.
-#[derive(Debug, Default)]
-pub struct FollowerRotation(BTreeMap<PartitionId, usize>);
-
-impl FollowerRotation {
-    pub fn next(&mut self, partition: PartitionId, followers: &[NodeId]) -> Option<NodeId> {
-        let redirected = self.0.entry(partition).or_default();
-        *redirected += 1;
-        Some(followers[redirected.checked_rem(followers.len())?])
-    }
+/// Why a leader would rather that a follower served a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RedirectReason {
+    Replay,
+    Hot,
+    Crowded,
 }
 
 impl ReaderStats {
@@ -95,7 +95,8 @@ impl ReaderStats {
     /// Records that `page` was sent to the reader.
     pub fn record_page(&mut self, page: &Page, is_at_follower: bool) {
         let Page { first: Offset(first), next: Offset(next), end: Offset(end), .. } = *page;
-        self.events_sent += next - first;
+        self.events_sent += (next - first).max((page.batches.len() / EVENT_BYTES) as u64);
+        self.bytes_sent[0] += page.batches.len() as u64;
         self.events_left = Some(end.saturating_sub(next));
         self.has_replayed |= self.is_replaying();
         if is_at_follower && let Ok(batch) = RecordBatch::peek(&page.batches) {
@@ -103,27 +104,46 @@ impl ReaderStats {
         }
     }
 
-    /// A leader's review: whether to redirect this reader to a follower. `readers` counts the
-    /// partition's readers on this node, or gives 0 if the leader keeps this one as its own share.
+    /// The reader's bytes a second, between the last three reviews.
+    pub fn rate(&self) -> u64 {
+        ((self.bytes_sent[1] + self.bytes_sent[2]) as f64 / (2 * KEEP_ALIVE).as_secs_f64()) as u64
+    }
+
+    /// Begins a review, and returns the events sent since the last.
+    fn review(&mut self) -> u64 {
+        self.bytes_sent = [0, self.bytes_sent[0], self.bytes_sent[1]];
+        std::mem::take(&mut self.events_sent)
+    }
+
+    /// A leader's review: why a follower should serve this reader, if one should. `readers` counts the
+    /// partition's readers on this node.
     pub fn should_redirect(
         &mut self,
         readers: impl FnOnce() -> usize,
         is_hot: impl FnOnce() -> bool,
-    ) -> bool {
-        let events_sent = std::mem::take(&mut self.events_sent);
+        is_link_full: bool,
+    ) -> Option<RedirectReason> {
+        let events_sent = self.review();
         let is_busy = events_sent >= BUSY_EVENTS;
         self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
         let waited = self.busy_reviews.min(*REDIRECT_AFTER_REVIEWS.end());
-        self.is_replaying()
-            || (REDIRECT_AFTER_REVIEWS.contains(&waited) && events_sent >= HOT_EVENTS && is_hot())
-            || (REDIRECT_AFTER_REVIEWS.contains(&waited)
-                && readers() * waited > LEADER_READERS_MAX * REDIRECT_AFTER_REVIEWS.end())
+        if self.is_replaying() {
+            Some(RedirectReason::Replay)
+        } else if !REDIRECT_AFTER_REVIEWS.contains(&waited) {
+            None
+        } else if events_sent >= HOT_EVENTS && is_hot() {
+            Some(RedirectReason::Hot)
+        } else {
+            let has_many = readers() * waited > LEADER_READERS_MAX * REDIRECT_AFTER_REVIEWS.end();
+            (has_many || is_link_full).then_some(RedirectReason::Crowded)
+        }
     }
 
     /// A follower's review: whether to send this reader back to the leader. A reader is sent back
-    /// only once it has read all that the follower has, or if it is losing ground.
-    pub fn should_return(&mut self, now: Timestamp) -> bool {
-        let events_sent = std::mem::take(&mut self.events_sent);
+    /// only once it has read all that the follower has, or if it is losing ground for another reason than
+    /// a full link. That loses all its readers ground, and they would all leave at once.
+    pub fn should_return(&mut self, now: Timestamp, is_link_full: bool) -> bool {
+        let events_sent = self.review();
         self.cool_reviews = match events_sent {
             HOT_EVENTS.. => Some(0),
             _ => self.cool_reviews.map(|it| if events_sent < HOT_EVENTS / 2 { it + 1 } else { 0 }),
@@ -135,7 +155,7 @@ impl ReaderStats {
             (events_sent < QUIET_EVENTS && !is_paused) || self.cool_reviews >= Some(COOL_REVIEWS);
         let lag_max = if self.is_hot() { HOT_FOLLOWER_LAG_MAX } else { FOLLOWER_LAG_MAX };
         let is_late = self.last_page_time.is_some_and(|time| time + lag_max < now);
-        self.is_losing_ground(now)
+        (self.is_losing_ground(now) && !is_link_full)
             || self.events_left == Some(0) && (self.has_replayed || is_quiet || is_late)
     }
 
@@ -195,7 +215,7 @@ mod tests {
         let mut stats = ReaderStats::default();
         events.iter().cycle().take(100).position(|&events| {
             send(&mut stats, events, 0);
-            stats.should_redirect(|| readers, || false)
+            stats.should_redirect(|| readers, || false, false).is_some()
         })
     }
 
@@ -213,13 +233,13 @@ mod tests {
         let (mut at_leader, mut at_follower) = (ReaderStats::default(), ReaderStats::default());
         let is_redirected = [5000, 5000, 300].map(|events| {
             send(&mut at_leader, events, 0);
-            at_leader.should_redirect(|| 0, || true)
+            at_leader.should_redirect(|| 0, || true, false).is_some()
         });
         assert_eq!(is_redirected, [false, true, false]);
         let stall = [5000, 100, 5000];
         let returned_at = stall.into_iter().chain([100; 99]).position(|events| {
             send(&mut at_follower, events, 0);
-            at_follower.should_return(NOW)
+            at_follower.should_return(NOW, false)
         });
         assert_eq!(returned_at, Some(stall.len() + COOL_REVIEWS - 1));
     }
@@ -229,7 +249,7 @@ mod tests {
         for (events, returns) in [(5000, false), (300, true)] {
             let mut at_follower = ReaderStats::default();
             send(&mut at_follower, events, 0);
-            assert_eq!(at_follower.should_return(NOW + 2 * FOLLOWER_LAG_MAX), returns);
+            assert_eq!(at_follower.should_return(NOW + 2 * FOLLOWER_LAG_MAX, false), returns);
             assert_eq!(at_follower.should_leave_slow_node(), returns);
         }
     }
@@ -242,7 +262,7 @@ mod tests {
             let has_left = (0..30).any(|review| {
                 send(&mut at_follower, 5000, 50_000);
                 at_follower.last_page_time = Some(Timestamp(review * millis));
-                at_follower.should_return(Timestamp(2000 + review * 100))
+                at_follower.should_return(Timestamp(2000 + review * 100), false)
             });
             assert_eq!(has_left, leaves);
         }
@@ -253,32 +273,45 @@ mod tests {
         let mut at_follower = ReaderStats::default();
         let returns = [5000, 0, 5000, 0, 0].map(|events| {
             send(&mut at_follower, events, 0);
-            at_follower.should_return(NOW)
+            at_follower.should_return(NOW, false)
         });
         assert_eq!(returns, [false, false, false, false, true]);
     }
 
     #[test]
-    fn each_partition_shares_its_readers_evenly() {
-        let (mut rotation, followers) = (FollowerRotation::default(), [NodeId(1), NodeId(2)]);
-        let mut next = |partition| rotation.next(PartitionId(partition), &followers).unwrap().0;
-        assert_eq!([7, 8, 7, 8, 7, 7].map(&mut next), [2, 2, 1, 1, 2, 1]);
-        assert_eq!(rotation.next(PartitionId(7), &[]), None);
+    fn a_few_large_events_count_as_many_small_ones() {
+        let (partition, batches) = (StreamPartition(0), vec![0; 700_000].into());
+        let page = Page { partition, first: Offset(0), next: Offset(50), end: Offset(50), batches };
+        for (is_hot, is_link_full, reason) in [
+            (true, false, Some(RedirectReason::Hot)),
+            (false, true, Some(RedirectReason::Crowded)),
+            (false, false, None),
+        ] {
+            let mut stats = ReaderStats::default();
+            let reasons = [0; 2].map(|_| {
+                stats.record_page(&page, false);
+                stats.should_redirect(|| 10, || is_hot, is_link_full)
+            });
+            assert_eq!((reasons, stats.rate()), ([None, reason], 7_000_000));
+        }
     }
 
     #[test]
     fn a_replay_goes_to_a_follower_until_it_has_caught_up() {
         let (mut at_leader, mut at_follower) = (ReaderStats::default(), ReaderStats::default());
-        assert!(!at_leader.should_redirect(|| 1, || false) && !at_follower.should_return(NOW));
+        assert!(
+            at_leader.should_redirect(|| 1, || false, false).is_none()
+                && !at_follower.should_return(NOW, false)
+        );
         send(&mut at_leader, 1000, REPLAY_EVENTS);
-        assert!(at_leader.should_redirect(|| 1, || false));
+        assert!(at_leader.should_redirect(|| 1, || false, false).is_some());
         send(&mut at_follower, 1000, REPLAY_EVENTS);
         assert!(
-            !at_follower.should_return(NOW)
-                && !at_follower.should_return(NOW + 9 * FOLLOWER_LAG_MAX)
+            !at_follower.should_return(NOW, false)
+                && !at_follower.should_return(NOW + 9 * FOLLOWER_LAG_MAX, false)
         );
         send(&mut at_follower, REPLAY_EVENTS, 0);
-        assert!(at_follower.should_return(NOW));
+        assert!(at_follower.should_return(NOW, false));
     }
 
     #[test]
@@ -288,7 +321,7 @@ mod tests {
         {
             let mut at_follower = ReaderStats::default();
             send(&mut at_follower, events, 0);
-            assert_eq!(at_follower.should_return(now), returns);
+            assert_eq!(at_follower.should_return(now, false), returns);
         }
     }
 }

@@ -25,6 +25,7 @@ pub mod follower_reads;
 pub mod framed_tail;
 pub mod notifier;
 pub mod read_index;
+pub mod reader_placement;
 pub mod remote_read;
 pub mod subscription;
 pub mod tail;
@@ -37,9 +38,9 @@ use kore_budget::{ClientMemory, FairPool};
 use parking_lot::Mutex;
 
 use self::cold_reader::ColdReader;
-use self::follower_reads::FollowerRotation;
 use self::notifier::Notifier;
 use self::read_index::LeaderEnds;
+use self::reader_placement::ReaderPlacement;
 use self::remote_read::UnresponsivePeers;
 use crate::disk::gauges::ResourceGauges;
 use crate::os::sockets::DescriptorLimit;
@@ -65,7 +66,7 @@ pub struct Fanout {
     /// The connections that relayed tails may open.
     relay_connections: FairPool,
     unresponsive_peers: UnresponsivePeers,
-    follower_rotation: Mutex<FollowerRotation>,
+    reader_placement: Mutex<ReaderPlacement>,
 }
 
 impl Fanout {
@@ -88,7 +89,7 @@ impl Fanout {
             leader_ends: LeaderEnds::default(),
             relay_connections: FairPool::new(DescriptorLimit::of_process().for_relays()),
             unresponsive_peers: UnresponsivePeers::default(),
-            follower_rotation: Mutex::default(),
+            reader_placement: Mutex::default(),
         })
     }
 }

@@ -16,15 +16,18 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, StreamId};
+use kore_node::LinkReport;
 use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, Start, TailRole};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::Fanout;
 use super::cursor::ReadCursor;
-use super::follower_reads::ReaderStats;
+use super::follower_reads::{ReaderStats, RedirectReason};
 use super::notifier::Watcher;
+use crate::os::clock;
 use crate::security::Principal;
+use crate::shared::bulk::LinkView;
 use crate::shared::inbox::BUSY;
 
 /// A push takes no further pages once it is this large.
@@ -41,9 +44,6 @@ pub struct LocalSubscription {
     name: Name,
     stream: StreamId,
     role: TailRole,
-    /// Whether the leader keeps this reader when it redirects others for being too many. It is
-    /// drawn at random, so that the leader keeps as large a share as each follower gets.
-    stays_on_leader: bool,
     /// The partitions, in the same order as the watcher's marks. A stopped one is `None`.
     partitions: Vec<Option<SubscribedPartition>>,
     watcher: Watcher,
@@ -101,14 +101,12 @@ impl LocalSubscription {
             let fanout = shared.clone();
             async move { (nth, fanout.catch_up(&cursor).await) }
         });
-        let stays_on_leader = rand::random_ratio(1, fanout.node.view.map().settings.replicas);
         Self {
             fanout,
             reader,
             name,
             stream,
             role,
-            stays_on_leader,
             partitions,
             watcher,
             unread: VecDeque::new(),
@@ -248,26 +246,27 @@ impl LocalSubscription {
     /// Stops the partitions that another replica would serve better: see [`super::follower_reads`].
     fn redirect(&mut self, stops: &mut Vec<PartitionStop>) {
         let (node, now) = (&self.fanout.node, self.fanout.node.view.now());
+        let links = node.bulk.links();
         for (nth, slot) in self.partitions.iter_mut().enumerate() {
             let Some(SubscribedPartition { cursor, stats, .. }) = slot else { continue };
             let (partition, cluster_partition) = (cursor.partition, cursor.cluster_partition);
-            let readers = || if self.stays_on_leader { 0 } else { self.watcher.watcher_count(nth) };
+            let readers = || self.watcher.watcher_count(nth);
             let leader = || node.view.leader(node.group_of(cluster_partition));
             stops.push(match self.role {
-                TailRole::Leader
-                    if stats.should_redirect(readers, || {
-                        node.hot_partitions.contains(cluster_partition)
-                    }) =>
-                {
-                    let Some(follower) = self.fanout.next_follower(cluster_partition) else {
-                        continue;
-                    };
+                TailRole::Leader => {
+                    let is_hot = || node.hot_partitions.contains(cluster_partition);
+                    let reason = stats.should_redirect(readers, is_hot, links.is_holding);
+                    let place =
+                        |why| self.fanout.place(cluster_partition, why, stats.rate(), &links);
+                    let Some(follower) = reason.and_then(place) else { continue };
                     PartitionStop { partition, reason: BUSY, preferred_follower: Some(follower) }
                 }
                 // A follower that has become leader also sends its readers back, so that they
                 // subscribe again in the leader's role.
                 TailRole::Follower
-                    if stats.should_return(now)
+                    if stats.should_return(now, links.own.is_full)
+                        || (links.is_holding
+                            && self.fanout.gives_up_reader(cluster_partition, &links))
                         || stats.should_rebalance(rand::random())
                         || leader() == Some(node.id)
                         || (stats.should_leave_slow_node() && node.view.is_slow(node.id)) =>
@@ -353,14 +352,36 @@ impl LocalSubscription {
 }
 
 impl Fanout {
-    /// Picks the follower for the partition's next redirected reader. It skips slow nodes, unless
-    /// the partition is hot: the fewer replicas share its readers, the slower those become.
-    fn next_follower(&self, partition: PartitionId) -> Option<NodeId> {
-        let mut followers =
-            self.node.view.map().placement(self.node.group_of(partition))?.replicas.clone();
+    /// Picks the follower for a reader of `rate` bytes a second, unless the leader should keep it. It skips
+    /// slow nodes, unless the partition is hot: the fewer replicas share its readers, the slower those become.
+    fn place(
+        &self,
+        partition: PartitionId,
+        reason: RedirectReason,
+        rate: u64,
+        links: &LinkView,
+    ) -> Option<NodeId> {
+        let mut followers = self.other_replicas(partition, links);
         let is_hot = self.node.hot_partitions.contains(partition);
-        followers.retain(|&it| it != self.node.id && (is_hot || !self.node.view.is_slow(it)));
-        self.follower_rotation.lock().next(partition, &followers)
+        followers.retain(|&(node, _)| is_hot || !self.node.view.is_slow(node));
+        self.reader_placement.lock().place(reason, rate, links.own, &followers, clock::instant())
+    }
+
+    fn gives_up_reader(&self, partition: PartitionId, links: &LinkView) -> bool {
+        let others = self.other_replicas(partition, links);
+        self.reader_placement.lock().gives_up_reader(&others, clock::instant())
+    }
+
+    /// The partition's other replicas whose nodes have been heard lately, with their links.
+    fn other_replicas(
+        &self,
+        partition: PartitionId,
+        links: &LinkView,
+    ) -> Vec<(NodeId, LinkReport)> {
+        let map = self.node.view.borrow_map();
+        let replicas =
+            map.placement(self.node.group_of(partition)).map_or(&[][..], |it| &it.replicas);
+        links.neighbours.iter().copied().filter(|(node, _)| replicas.contains(node)).collect()
     }
 }
 
