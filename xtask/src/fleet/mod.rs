@@ -1,7 +1,9 @@
-//! How a cluster's costs grow with its size. See `journal/thousand.md`.
+//! How a cluster's costs grow with its size. See `journal/thousand.md`. And how it bears
+//! failures when its links are limited: see `xtask/fleet/README.md`.
 
 mod plot;
 mod processes;
+pub mod rig;
 mod sockets;
 
 use std::path::{Path, PathBuf};
@@ -12,9 +14,12 @@ use xshell::{Shell, cmd};
 
 use crate::figures;
 
-/// Measure idle clusters of 10 to 1,000 nodes, and plot their costs
+/// Measure idle clusters of 10 to 1,000 nodes, and plot their costs, or play a failure on limited links
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    rig: Option<Rig>,
     /// The sizes to run as processes on this machine. Each node takes about 2% of a core
     #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "10,30,100,200")]
     processes: Vec<u32>,
@@ -30,6 +35,13 @@ pub struct Args {
     /// Run this `kore`, and build none
     #[arg(long, value_name = "FILE")]
     kore: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Rig {
+    Trial(rig::Trial),
+    /// Check the rig with one short trial
+    Smoke,
 }
 
 /// One cluster's figures. Those of a node are the median's, and all but the first are while idle.
@@ -54,6 +66,11 @@ struct Costs {
 
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
+        match self.rig {
+            Some(Rig::Trial(trial)) => return trial.run(sh),
+            Some(Rig::Smoke) => return rig::smoke(sh),
+            None => {}
+        }
         let results = sh.current_dir().join(&self.results);
         let record = |line: String| {
             println!("{line}");

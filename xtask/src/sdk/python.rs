@@ -30,7 +30,7 @@ pub fn test(sh: &Shell) -> Result<()> {
     Ok(cmd!(sh, "{python} -m pytest -q").run()?)
 }
 
-/// Holds `files` to the library's own lints, and checks the library's types.
+/// Holds `files` to the library's own lints, and checks the types of the library and of the fleet's rig.
 pub fn lint(sh: &Shell, files: &[String]) -> Result<()> {
     create_environment(sh)?;
     let (python, cache) = (interpreter(sh), sh.current_dir().join(HOME).join("mypy"));
@@ -40,7 +40,8 @@ pub fn lint(sh: &Shell, files: &[String]) -> Result<()> {
         (&files, ["-q", "--no-cache", "--force-exclude", "--config=pyproject.toml"]);
     cmd!(sh, "{python} -m ruff format {flags...} --diff {files...}").run()?;
     cmd!(sh, "{python} -m ruff check {flags...} {files...}").run()?;
-    Ok(cmd!(sh, "{python} -m mypy --cache-dir {cache}").run()?)
+    cmd!(sh, "{python} -m mypy --cache-dir {cache}").run()?;
+    Ok(cmd!(sh, "{python} -m mypy --cache-dir {cache} ../../xtask/fleet").run()?)
 }
 
 fn interpreter(sh: &Shell) -> PathBuf {

@@ -21,8 +21,8 @@ use xshell::{Shell, cmd};
 use self::schedule::{ALL_CORES, Schedule, Stage};
 use self::scratch::{BUILD_BYTES, Scratch, TEST_BYTES, require_room};
 use crate::{
-    backups, compaction, compare, conformance, deny, drivers, faults, ledger, lints, monitoring,
-    sdk, tidy, tools, watchdog,
+    backups, compaction, compare, conformance, deny, drivers, faults, fleet, ledger, lints,
+    monitoring, sdk, tidy, tools, watchdog,
 };
 
 /// A stage that takes this long has hung. The longest takes a few minutes on an idle machine.
@@ -74,6 +74,7 @@ const STAGES: &[Stage] = &[
     Stage::new("compaction", 2, &["build"], compaction::briefly),
     Stage::new("backups", 2, &["build"], backups::briefly),
     Stage::new("ledger", 2, &["build"], ledger::briefly),
+    Stage::new("fleet", 2, &["build"], fleet::rig::smoke),
     Stage::new("other-lints", 4, &["libraries"], lints::other_languages),
     Stage::new("dependencies", 4, &[], deny::check_locked),
     Stage::new("docs", 6, &[], rust::docs),

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The pages outside `docs/`.
-pub const OTHER_PAGES: [&str; 13] = [
+pub const OTHER_PAGES: [&str; 14] = [
     "CHANGELOG.md",
     "CONTRIBUTING.md",
     "README.md",
@@ -20,6 +20,7 @@ pub const OTHER_PAGES: [&str; 13] = [
     "crates/testing/sim/README.md",
     "crates/tools/bench/README.md",
     "proto/README.md",
+    "xtask/fleet/README.md",
 ];
 
 /// One fenced code block.
