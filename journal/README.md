@@ -145,7 +145,7 @@ Read these five first:
 |---|---|---|---|
 | [tails](tails.md) | How does a commit wake its consumers? | A shard only marks the partition as changed. One task wakes all subscribers, and coalesces the wake-ups. | Stands. The longest delay has since grown. |
 | [fan-out](fan-out.md) | How are hundreds of readers served? | They share a tail cache, a busy leader sends them to followers, and reads from disk are throttled. | Stands. The next entry retunes it. |
-| [consumers-on-a-wide-cluster](consumers-on-a-wide-cluster.md) | Who serves a hot partition's readers? | Its followers do, and pushes are fewer where packets are scarce. | Stands. |
+| [consumers-on-a-wide-cluster](consumers-on-a-wide-cluster.md) | Who serves a hot partition's readers? | Its followers do, and pushes are fewer where packets are scarce. | Since `placing-readers`, the leader keeps a share where it has room. |
 | [groups](groups.md) | Where do consumer groups live? | In rows, which their coordinator writes by ordinary batches. Each partition's owner fences its committed offset. | Stands. |
 | [idle-groups](idle-groups.md) | What becomes of a group that nobody uses? | It keeps its offsets, and gives up its slot when slots run short. | Stands. |
 | [kip-848](kip-848.md) | How are consumers with `group.protocol=consumer` served? | As a third kind of member in the one coordinator. Only a partition's owner commits its offset. | Stands. |
@@ -199,6 +199,10 @@ Read these five first:
 | [peers](peers.md) | Is the comparison with other systems fair? | PostgreSQL, etcd and Kafka were each tuned, and one search and one rule judge them all. | Stands. |
 | [other-traffic](other-traffic.md) | What of contended keys, large values and idle clusters? | Under contention, the oldest batch in backoff retries whenever another is answered. Nothing else needed a change. | Stands. |
 | [fleet](fleet.md) | What changes at forty nodes? | Many generators verify one run by exchanging sums of hashes. Packets for each update grow with the cluster, and little else does. | `packets` acts on it. |
+| [spreading-leaders](spreading-leaders.md) | Where do a dead or overloaded node's leaders go? | Heirs alternate by a group's rank. A node whose own work fills its link sheds one cold group at a time. | Stands. |
+| [snapshot-window](snapshot-window.md) | How does a snapshot fill a link with a long round trip? | The receiver grants a window, and the replica with most room streams into it. | Stands. |
+| [bulk-budget](bulk-budget.md) | How do commits go before readers and snapshots? | Each node limits its bulk bytes when its heartbeats queue, and finds the rate by itself. | Stands. |
+| [placing-readers](placing-readers.md) | Which replica serves a busy partition's reader? | The one whose node sends the fewest bytes, which may be the leader. | Relays are designed, and not built. |
 | [thousand](thousand.md) | What changes at a thousand nodes? | The control group's nodes ended up with every other as a neighbour, and sent each the whole map. Now no node has more than eight, and maps travel as changes down a tree. | Stands. |
 
 ## Names

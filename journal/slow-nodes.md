@@ -30,7 +30,7 @@ Only the last was built.
 | the share of its TCP segments that are retransmissions | 0.4% |
 | the share that arrive out of order, as when incoming packets are lost, while a neighbour has retransmissions | 1% |
 
-The three times rise by four of the neighbours' round trips, up to 40 ms. A node that does half as much work again as its neighbours gets twice these limits, and is spared the third. A fifth more work doubles the second. The two shares do not count
+The three times rise by four of the neighbours' round trips, up to 40 ms. A node that does half as much work again as its neighbours gets twice these limits, and is spared the third. A fifth more work doubles the second, and [the node sheds cold groups](spreading-leaders.md) for five seconds first. The two shares do not count
 while its round trip is 3 ms longer than theirs. Of two slow nodes that share a partition, both are demoted if each is at four times a limit other than that for its shards. Otherwise only the slower is.
 
 [operating.md](../docs/operating.md#a-slow-node) has the other rules. The reasons for some of them:

@@ -1,0 +1,49 @@
+# One budget for bulk bytes
+
+**Each node has one limit for pushes, fetches, snapshots and backfill. There is none until the node's heartbeats queue on its link. The limit then follows the queue, so it needs no setting.**
+
+## The problem
+
+Readers were sent events as fast as TCP took them. With thirty groups on the hot partition, its replicas' links had queues of 20 to 60 ms a packet, and an update crosses them about six times.
+In [the fleet's rig](../xtask/fleet/README.md), `crowd` failed 3,404 of 16,000 updates. When the rig's relay itself sent readers' bytes last, none failed.
+
+## The options
+
+| option | why not, or why |
+|---|---|
+| A configured rate, like Kafka's quotas | Nobody knows what a cloud's link carries today, and the default would be wrong. |
+| Priorities in the kernel, or `TCP_NOTSENT_LOWAT` | The queue is in the hypervisor or a switch. Not built. |
+| TCP's own round trips | They include delayed acknowledgements, which are 40 ms on loopback too. Not built. |
+| **The heartbeats' round trips** | They exist, and cost no packet. A neighbour's queue lengthens one of them, and only the node's own lengthens all. |
+
+## How it works
+
+[`BulkRate`](../crates/core/node/src/bulk/rate.rs) takes a sample every 100 ms. The *queue* is the shortest round trip, less the least of the last ten seconds.
+
+- **A busy host is not a full link.** Twice the lateness of the system worker's own timer is taken off. Delay that every neighbour has too is tolerated, up to 25 ms.
+- **A queue of 8 ms that stands for three samples cuts the limit** by a tenth to a half, so as to drain it in 0.4 s. The limit returns quickly to 85% of the rate that caused the queue, and probes from there.
+- **Nobody starves.** The limit is at least 2 MB/s, no sender waits for over half a second, and under 4 KiB is not bulk.
+- **Senders take turns in order,** with pages that shrink as more of them wait. A turn is a place in a count of bytes. A fair lock would have been shorter, but a consumer that stalls while it is handed the lock would stop all the others.
+- **The rate applies in each direction.** A node that receives snapshots from four peers sees the queue that none of them does, and slows its requests.
+
+Without a limit, a push costs one load and one addition more.
+
+## What went wrong
+
+The first controller cut at two samples over 5 ms. It failed no update, but it held readers back for nothing, and they were 3.8 s late in `hot-follower`.
+
+- **Pushes come in bursts,** since all readers wake together. A link at 60% then often shows 10 ms to two heartbeats in a row. Hence three samples, and 8 ms.
+- **The hot leader is short of packets, and not of bytes.** Its small queue cut a limit from 5 MB/s, which then took seven seconds to reach 43. While most bytes are not bulk, the tolerance is now 25 ms and the limit grows by 8% a sample.
+- **A limit on little bulk says nothing of the link.** That leader still had one of 5 MB/s when a follower died. It took itself for full, and gave all its readers to the other follower, where they were 1.8 s late. Bulk that is under a quarter of the bytes now starts no limit.
+- **A longer route looked like a queue.** The rig raises its round trip just before an empty node returns. The sender's limit fell to 2 MB/s and took six seconds to climb, so a snapshot came at 55 MB/s. A node with no bulk now takes the last second's round trips for its base, and growth speeds up geometrically.
+
+## Measured
+
+RESULTS3
+
+## What is left
+
+- The limit is on bytes. A link that commits fill with packets is helped only by [shedding leaders](spreading-leaders.md).
+- Scans and backups have limits of their own, and are not counted.
+- A cluster of one node has no heartbeats, and so no limit.
+- It has not run on many machines.
