@@ -39,7 +39,7 @@ The first controller cut at two samples over 5 ms. It failed no update, but it h
 
 ## Measured
 
-RESULTS3
+The runs are in [full links](runs/full-links.md).
 
 ## What is left
 

@@ -20,7 +20,7 @@ Spare capacity would be a better measure than bytes sent, but a node learns its 
 
 ## Measured
 
-RESULTS4
+The runs are in [full links](runs/full-links.md).
 
 ## Relays, which are not built
 

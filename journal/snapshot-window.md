@@ -26,6 +26,6 @@ After a second failure, a new leader commits nothing until the returned follower
 
 ## Measured
 
-RESULTS2
+The runs are in [full links](runs/full-links.md).
 
 The simulator's older stories keep a window of one slice, because they need a transfer to outlast many writes. Random seeds draw 1, 8 or 48 slices.

@@ -25,7 +25,7 @@ The benchmark counted elections as the sum of all terms, and `trust-disk` begins
 
 ## Measured
 
-RESULTS1
+The runs are in [full links](runs/full-links.md).
 
 ## What is left
 

@@ -42,6 +42,7 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [timing-of-the-limits](timing-of-the-limits.md) | What does keeping within the limits cost the main job? | No CPU that showed, and perhaps some of the tail. |
 | [timing-of-the-fixes](timing-of-the-fixes.md) | What do the fixes since 0.2.0 cost the main job? | At most about 1% of CPU. Latency and throughput could not be told apart. |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Why did CI refuse a commit that had passed it? | Several tests had races. Each is listed with its cause. |
+| [full-links](full-links.md) | Do updates still fail when readers fill the links? | Not in the fleet's rig. |
 | [where-the-time-goes](where-the-time-goes.md) | At full size, do the machines compute, send, write or wait? | They mostly wait for messages, and for the machines whose cores are taken. |
 | [one-machine-before-0.3.0](one-machine-before-0.3.0.md) | What does one quiet machine commit, and what limits it? | About 65,000 a second. The disk, and then the CPU. | Measurements. |
 | [fixes-of-0.3.0](fixes-of-0.3.0.md) | What did release 0.3.0 fix, and at what cost? | It lists the fixes, and the signs that an earlier release lost data. | A record. |
