@@ -141,7 +141,7 @@ impl<'a> StoredId<'a> {
 
     #[inline(always)]
     pub fn is_generated(self) -> bool {
-        self.lifetime.is_empty()
+        self.lifetime.is_none()
     }
 
     #[inline(always)]
