@@ -56,6 +56,7 @@ impl Demo {
             hot_share: crate::job::HOT_SHARE,
             hot_moves: None,
             burst: 1,
+            fall: None,
             impatient: None,
             hot_balance: true,
             event_bytes: 300,

@@ -94,6 +94,13 @@ pub struct Orders {
     #[arg(long, value_name = "TIMES", default_value_t = 1, conflicts_with = "find_capacity")]
     #[arg(value_parser = value_parser!(u32).range(1..=100))]
     burst: u32,
+    /// Offer only this many updates a second after --fall-after, to see the recovery from an overload
+    #[arg(long, value_name = "RATE", requires = "fall_after", conflicts_with_all = ["find_capacity", "burst"])]
+    #[arg(value_parser = value_parser!(u64).range(1..))]
+    fall_to: Option<u64>,
+    /// How long into the measurement the rate falls
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, requires = "fall_to")]
+    fall_after: Option<Duration>,
     /// Give each call only this long, and repeat one that fails at once, for up to 5 s
     #[arg(long, value_name = "TIMEOUT", value_parser = parse_duration)]
     #[arg(num_args = 0..=1, default_missing_value = "100ms")]
@@ -179,6 +186,7 @@ impl Orders {
             hot_share: f64::from(self.hot_share) / 100.0,
             hot_moves: self.hot_moves,
             burst: self.burst,
+            fall: self.fall_after.zip(self.fall_to),
             impatient: self.impatient,
             hot_balance: self.hot_balance,
             event_bytes: self.event_bytes,

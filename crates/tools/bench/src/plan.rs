@@ -37,6 +37,8 @@ pub struct Plan {
     pub hot_moves: Option<Duration>,
     /// The rate is this many times higher for a tenth of each second.
     pub burst: u32,
+    /// This long into the measurement, the rate falls to this.
+    pub fall: Option<(Duration, u64)>,
     /// Callers give each call this long, and repeat one that fails at once.
     pub impatient: Option<Duration>,
     pub hot_balance: bool,

@@ -73,6 +73,9 @@ pub struct Report {
     pub(crate) setting: Setting,
     pub(crate) seconds: Vec<Moment>,
     pub(crate) p99_ms_by_second: Vec<Option<Millis>>,
+    /// These two leave out the updates that failed.
+    pub(crate) commits_by_second: Vec<u64>,
+    pub(crate) commit_p99_ms_by_second: Vec<Option<Millis>>,
     pub(crate) around_fault: Option<Vec<Moment>>,
     /// Those that came from outside.
     pub(crate) faults: Vec<FaultImpact>,
@@ -98,6 +101,8 @@ pub struct Setting {
     pub hot_share: Option<f64>,
     pub hot_moves_s: Option<f64>,
     pub burst: u32,
+    pub fall_after_s: Option<f64>,
+    pub fall_to: Option<u64>,
     pub impatient_ms: Option<Millis>,
     pub hot_balance: bool,
     pub event_bytes: usize,

@@ -80,11 +80,18 @@ pub struct Arrivals<R> {
     burst: f64,
     /// On a clock that runs that much faster during bursts.
     last_us: f64,
+    /// From this time on, gaps are so many times as long.
+    fall: Option<(Instant, f64)>,
 }
 
 impl<R: Rng> Arrivals<R> {
     pub fn new(per_second: f64, burst: u32, rng: R) -> Self {
-        Self { rng, mean_gap_us: 1e6 / per_second, burst: burst.into(), last_us: 0.0 }
+        Self { rng, mean_gap_us: 1e6 / per_second, burst: burst.into(), last_us: 0.0, fall: None }
+    }
+
+    /// From that time on, the rate is divided by that factor.
+    pub fn falling(self, fall: Option<(Instant, f64)>) -> Self {
+        Self { fall, ..self }
     }
 }
 
@@ -96,7 +103,11 @@ impl<R: Rng> Iterator for Arrivals<R> {
         let second = SECOND_US + (self.burst - 1.0) * BURST_US;
         let (seconds, rest) = (self.last_us.div_euclid(second), self.last_us.rem_euclid(second));
         let in_burst = rest.min(self.burst * BURST_US);
-        Some(Instant((seconds * SECOND_US + in_burst / self.burst + (rest - in_burst)) as u64))
+        let due = Instant((seconds * SECOND_US + in_burst / self.burst + (rest - in_burst)) as u64);
+        Some(match self.fall {
+            Some((from, factor)) if due > from => from + (due - from).mul_f64(factor),
+            _ => due,
+        })
     }
 }
 
@@ -131,6 +142,17 @@ mod tests {
             per_tenth.map(|count| (count + 500) / 1000),
             [40, 10, 10, 10, 10, 10, 10, 10, 10, 10]
         );
+    }
+
+    #[test]
+    fn the_rate_falls_at_the_given_time() {
+        let mut per_second = [0; 4];
+        let arrivals = Arrivals::new(40_000.0, 1, SmallRng::seed_from_u64(1));
+        let arrivals = arrivals.falling(Some((Instant(2_000_000), 4.0)));
+        arrivals
+            .take_while(|at| at.0 < 4_000_000)
+            .for_each(|at| per_second[at.0 as usize / 1_000_000] += 1);
+        assert_eq!(per_second.map(|count| (count + 1000) / 2000), [20, 20, 5, 5]);
     }
 
     #[test]

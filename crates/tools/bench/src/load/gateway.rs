@@ -64,9 +64,10 @@ impl Gateway {
 
     /// Returns once the arrivals are over, and all that they started has ended.
     pub async fn offer(self: Arc<Self>, per_second: f64, mut rng: SmallRng) -> io::Result<()> {
-        let Shared { clock, measured, stopped, burst, .. } = &*self.shared;
+        let Shared { clock, measured, stopped, burst, fall, .. } = &*self.shared;
         let pacer = Pacer::new(*clock)?;
-        let arrivals = Arrivals::new(per_second, *burst, SmallRng::from_rng(&mut rng));
+        let arrivals =
+            Arrivals::new(per_second, *burst, SmallRng::from_rng(&mut rng)).falling(*fall);
         let (mut finished, mut next_read_back) = (Vec::new(), Instant(0));
         let (mut now, mut in_a_row) = (Instant(0), 0);
         for due in

@@ -26,6 +26,8 @@ pub struct Shared {
     pub merchants: Merchants,
     pub group_layout: GroupLayout,
     pub burst: u32,
+    /// When the rate falls, and by what factor.
+    pub fall: Option<(Instant, f64)>,
     pub caller: Caller,
     pub payloads: Payloads,
     pub verifier: Verifier,
@@ -69,6 +71,9 @@ impl Shared {
                 Merchants::skewed(plan.hot_share, plan.hot_moves)
             },
             burst: plan.burst,
+            fall: plan.fall.map(|(after, to)| {
+                (Instant(0) + plan.warm_up + after, plan.rate as f64 / to as f64)
+            }),
             caller: plan.impatient.map_or(Caller::Patient, Caller::Impatient),
             verifier: Verifier::new(starts, group_layout, plan.replay).sharing(team.share),
             group_layout,

@@ -82,6 +82,11 @@ impl Latencies {
         self.finite_us.len() + self.latest_us.len() as u64 + self.infinite
     }
 
+    /// The same, without the refusals and timeouts.
+    pub fn finite(&self) -> Self {
+        Self { infinite: 0, ..self.clone() }
+    }
+
     pub fn infinite(&self) -> u64 {
         self.infinite
     }

@@ -101,6 +101,12 @@ impl Run<'_> {
             timeline: self.sampler.samples(),
             seconds: tally.timeline.by_second(measured.start..measured.end.min(ended)),
             p99_ms_by_second: tally.by_second.iter().map(|it| quantile(it, 0.99)).collect(),
+            commits_by_second: tally.by_second.iter().map(|it| it.finite().count()).collect(),
+            commit_p99_ms_by_second: tally
+                .by_second
+                .iter()
+                .map(|it| quantile(&it.finite(), 0.99))
+                .collect(),
             around_fault: strike.map(|strike| tally.timeline.around(strike.at)),
             faults: self.fault_impacts(&readings, &tally.timeline),
         };
@@ -130,6 +136,8 @@ impl Run<'_> {
             hot_share: (!plan.uniform).then_some(plan.hot_share),
             hot_moves_s: plan.hot_moves.map(|span| span.as_secs_f64()),
             burst: plan.burst,
+            fall_after_s: plan.fall.map(|(after, _)| after.as_secs_f64()),
+            fall_to: plan.fall.map(|(_, to)| to),
             impatient_ms: plan.impatient.map(Millis::from),
             hot_balance: plan.hot_balance,
             event_bytes: plan.event_bytes,
