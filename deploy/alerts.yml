@@ -119,6 +119,14 @@ groups:
           summary: "Over 1% of requests are not attempted, as {{ $labels.reason }}."
           runbook: docs/runbooks.md#korerequestsnotattempted
 
+      - alert: KoreOverloaded
+        expr: avg_over_time(kore_admitted_ratio[1m]) < 0.95
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded, and takes {{ $value | humanizePercentage }} of some gets."
+          runbook: docs/runbooks.md#koreoverloaded
+
       - alert: KoreSlowCommits
         expr: |
           histogram_quantile(0.99,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Collection, CompactionProgress, NodeId, RaftGroupId, Term};
+use kore_model::{Collection, CompactionProgress, NodeId, RaftGroupId, Share, Term};
 use kore_partition::codec::{Codec, Reader};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ pub(crate) enum PeerMessage {
     NumberingAnswer(u64),
     /// Tells the control group's leader of a torn batch that the map does not know of.
     Tear(RaftGroupId, u64),
+    /// Tells a node that sends batches to these overloaded groups what share they take.
+    Share(Share, Vec<RaftGroupId>),
 }
 
 kore_partition::codec_enums! {

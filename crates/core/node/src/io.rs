@@ -10,7 +10,8 @@ use bytes::Bytes;
 use kore_control::{ClusterMap, GroupId, RebuildOrder};
 use kore_model::{
     ClockStatus, CompactionProgress, EndOffsets, EventLogId, EventsChange, Instant, Layout, NodeId,
-    Offset, PartitionId, RaftGroupId, Resource, Response, Term, TierCommand, TimeOrigin, Timestamp,
+    Offset, PartitionId, RaftGroupId, Resource, Response, Share, Term, TierCommand, TimeOrigin,
+    Timestamp,
 };
 
 use crate::{
@@ -366,6 +367,10 @@ pub enum Effect {
     /// remote coordinators. It repeats about once a second while that lasts. See
     /// [`Job::coordinated_by`].
     Hot(PartitionId),
+    /// These groups, here or on another node, take only this share of their requests. The driver must refuse
+    /// the rest before it makes them jobs, and tell its clients. It repeats while that lasts. See
+    /// [`kore_model::Shares`].
+    Share(Share, Vec<RaftGroupId>),
     /// The set of nodes that are demoted for being slow, among this node and its neighbours, has
     /// changed.
     SlowNodes(Vec<NodeId>),

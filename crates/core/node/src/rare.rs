@@ -24,6 +24,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a home had lost the record of a committed batch",
     "a job waited in the admission queue",
     "a job was shed from the admission queue",
+    "a shard was overloaded",
     "a leader applied an entry before its own sync",
     "a leader transferred to a more eligible replica",
     "a leader logged a leap",

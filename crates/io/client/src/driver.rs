@@ -331,6 +331,7 @@ impl State {
             }
             LinkReport::LeaderUpdates(leaders) => Input::LeaderUpdates { node, leaders },
             LinkReport::HotPartitions(partitions) => Input::HotPartitions(partitions),
+            LinkReport::Shares(shares) => Input::Shares(shares),
             LinkReport::Capacity { has_spare } => Input::Capacity { node, has_spare },
             LinkReport::Broken => Input::Broken(node),
             LinkReport::Unreachable => Input::Unreachable(node),

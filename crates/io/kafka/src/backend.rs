@@ -42,6 +42,9 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// Waits until the node's link has room for these bytes of events.
     fn wait_to_send(&self, bytes: usize) -> impl Future<Output = ()> + Send;
 
+    /// How long a producer must pause after each request. It is zero unless the node is overloaded.
+    fn overload_pause(&self) -> Duration;
+
     /// Counts events that have been read against the user's quota.
     fn count_read(&self, bytes: usize);
 

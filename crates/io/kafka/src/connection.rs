@@ -18,6 +18,7 @@ use kafka_protocol::messages::{
 use kore_budget::{Evictor, LogLimit, MemoryClaim};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
+use tokio::time::{Instant, sleep_until};
 use tracing::{debug, warn};
 
 use crate::error::CloseReason;
@@ -54,6 +55,8 @@ struct Connection<H: BrokerBackend, W> {
     /// memory even if its client stops reading.
     producing: FuturesOrdered<JoinHandle<ProduceResult>>,
     produce_order: ProduceOrder,
+    /// The end of the `throttle_time_ms` that the last Produce was given, if it had one.
+    throttled_until: Option<Instant>,
     unknown_offset: UnknownOffset,
     sender: Sender,
     session: FetchSession<H>,
@@ -90,6 +93,7 @@ impl<H: BrokerBackend> Broker<H> {
             unsent,
             producing: FuturesOrdered::new(),
             produce_order: ProduceOrder::default(),
+            throttled_until: None,
             unknown_offset,
             session: FetchSession::default(),
         };
@@ -148,13 +152,20 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
         }
     }
 
-    /// Awaits the user's quota. Only a Produce that need not wait keeps its turn.
+    /// Awaits the user's quota, and a throttle that the producer has not heeded. Only a Produce that need not wait keeps its turn.
     async fn throttle(
         &mut self,
         body: &RequestBody,
         bytes: usize,
-        turn: Turn,
+        mut turn: Turn,
     ) -> Result<Turn, CloseReason> {
+        if let Some(until) =
+            self.throttled_until.take_if(|_| matches!(body, RequestBody::Produce(_)))
+        {
+            turn = None;
+            self.drain().await?;
+            sleep_until(until).await;
+        }
         let class = quota_class(body);
         let mut quota = pin!(self.broker.backend.throttle(bytes, class));
         if poll_immediate(&mut quota).await.is_some() {
@@ -375,8 +386,10 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
             &mut self.produce_order,
             self.unknown_offset,
         );
+        let pause = self.broker.backend.overload_pause();
+        self.throttled_until = (!pause.is_zero()).then(|| Instant::now() + pause);
         self.producing.push_back(tokio::spawn(async move {
-            let response = response.await;
+            let response = response.await.with_throttle_time_ms(pause.as_millis() as i32);
             drop(turn);
             let mut results =
                 response.responses.iter().flat_map(|topic| &topic.partition_responses);

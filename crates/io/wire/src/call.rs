@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_model::{
-    Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits,
+    Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, Ticket, limits,
 };
 
 use crate::field::{required, short_millis};
@@ -29,12 +29,14 @@ pub struct CallOptions {
     /// For a direct get: the leader may respond with [`Response::Unconfirmed`], which the client
     /// will confirm.
     pub unconfirmed: bool,
+    /// The ticket that the client has drawn, if it knows of a share that limits the request.
+    pub ticket: Option<Ticket>,
 }
 
 impl CallOptions {
     /// For a plain request, which any node takes and forwards.
     pub const fn new(timeout: Duration) -> Self {
-        Self { timeout, direct: false, coordinator: None, unconfirmed: false }
+        Self { timeout, direct: false, coordinator: None, unconfirmed: false, ticket: None }
     }
 }
 
@@ -86,26 +88,28 @@ pub struct CallResponse {
 
 impl From<CallOptions> for pb::CallOptions {
     fn from(options: CallOptions) -> Self {
-        let CallOptions { timeout, direct, coordinator, unconfirmed } = options;
+        let CallOptions { timeout, direct, coordinator, unconfirmed, ticket } = options;
         Self {
             timeout_ms: short_millis(timeout).max(1),
             direct,
             coordinator: coordinator.map(|it| it.0),
             unconfirmed,
+            ticket: ticket.map_or(0, |it| it.0.into()),
         }
     }
 }
 
 impl From<Option<pb::CallOptions>> for CallOptions {
     fn from(options: Option<pb::CallOptions>) -> Self {
-        let pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed } =
+        let pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed, ticket } =
             options.unwrap_or_default();
         let timeout = match timeout_ms {
             0 => DEFAULT_TIMEOUT,
             _ => Duration::from_millis(timeout_ms.into()).min(limits::TIMEOUT),
         };
         let coordinator = coordinator.map(PartitionId);
-        Self { timeout, direct, coordinator, unconfirmed }
+        let ticket = (ticket > 0).then(|| Ticket(ticket.try_into().unwrap_or(u16::MAX)));
+        Self { timeout, direct, coordinator, unconfirmed, ticket }
     }
 }
 

@@ -25,6 +25,7 @@ pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<
             .varint(2, options.direct)
             .each(options.coordinator, |it, id| it.varint(3, id))
             .varint(4, options.unconfirmed)
+            .varint(7, options.ticket)
     });
     match request {
         Request::Batch(batch) => {

@@ -9,7 +9,7 @@ use std::io;
 use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, BytesMut};
-use kore_model::{Layout, PartitionId, Request, Response};
+use kore_model::{Layout, PartitionId, RaftGroupId, Request, Response, Share};
 use prost::Message;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -71,6 +71,18 @@ pub fn put_leader_updates(leaders: Vec<Leadership>, layout: Layout, out: &mut Ve
 pub fn put_hot_partitions(partitions: Vec<PartitionId>, out: &mut Vec<u8>) {
     let hot_partitions = partitions.into_iter().map(|partition| partition.0).collect();
     put_updates(pb::LeaderUpdates { hot_partitions, ..Default::default() }, out);
+}
+
+pub fn put_shares(shares: Vec<(RaftGroupId, Share)>, out: &mut Vec<u8>) {
+    let (overloaded_groups, shares) =
+        shares.into_iter().map(|(group, share)| (group.0, u32::from(share.0))).unzip();
+    put_updates(pb::LeaderUpdates { overloaded_groups, shares, ..Default::default() }, out);
+}
+
+/// The shares that [`put_shares`] has put in a message.
+pub fn shares_in(updates: pb::LeaderUpdates) -> Vec<(RaftGroupId, Share)> {
+    let shares = updates.shares.into_iter().map(|it| it.try_into().map_or(Share::ALL, Share));
+    updates.overloaded_groups.into_iter().map(RaftGroupId).zip(shares).collect()
 }
 
 fn put_updates(updates: pb::LeaderUpdates, out: &mut Vec<u8>) {

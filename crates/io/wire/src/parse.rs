@@ -32,8 +32,8 @@ pub fn call(whole: &Bytes) -> Option<Call> {
     let options = call.message(2, |it| {
         let (timeout_ms, direct) = (it.number(1) as u32, it.number(2) != 0);
         let coordinator = it.varint(3).map(|it| it as u32);
-        let unconfirmed = it.number(4) != 0;
-        Some(pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed })
+        let (unconfirmed, ticket) = (it.number(4) != 0, it.number(7) as u32);
+        Some(pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed, ticket })
     });
     let request = (call.message(3, FieldReader::batch).map(Request::Batch))
         .or_else(|| call.message(4, FieldReader::key).map(Request::Get))
@@ -309,6 +309,7 @@ mod tests {
                     direct: true,
                     coordinator: None,
                     unconfirmed: false,
+                    ticket: Some(kore_model::Ticket(333)),
                 },
                 vec![],
             );

@@ -19,6 +19,7 @@ const OPTIONS: CallOptions = CallOptions {
     direct: true,
     coordinator: None,
     unconfirmed: false,
+    ticket: Some(kore_model::Ticket(333)),
 };
 
 fn encode<M: Message + From<T>, T>(value: T) -> Vec<u8> {

@@ -221,7 +221,16 @@ impl Clients {
             }
             Route::Node { node, direct, coordinator } => {
                 let response = self.nodes[node]
-                    .call(request, CallOptions { timeout, direct, coordinator, unconfirmed: false })
+                    .call(
+                        request,
+                        CallOptions {
+                            timeout,
+                            direct,
+                            coordinator,
+                            unconfirmed: false,
+                            ticket: None,
+                        },
+                    )
                     .await;
                 (format_smolstr!("{}/node{}", self.name, node + 1), response)
             }

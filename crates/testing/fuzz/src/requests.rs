@@ -42,6 +42,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         direct: false,
         coordinator: None,
         unconfirmed: false,
+        ticket: None,
     };
     let fetch = Fetch::new(STREAM, StreamPartition(1), Start::Offset(Offset(7)));
     let (stream, from) = (STREAM.into(), vec![fetch.from]);

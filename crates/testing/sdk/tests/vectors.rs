@@ -198,7 +198,13 @@ fn batches() -> Value {
         let batch: messages::Batch = serde_json::from_value(json.clone()).unwrap();
         let batch = batch.try_into().unwrap();
         let (home, timeout) = (catalog.home(&batch).unwrap(), Duration::from_millis(4500));
-        let options = CallOptions { timeout, direct: true, coordinator: None, unconfirmed: false };
+        let options = CallOptions {
+            timeout,
+            direct: true,
+            coordinator: None,
+            unconfirmed: false,
+            ticket: None,
+        };
         let call = Call { correlation_id: 1, options, request: Request::Batch(batch) };
         json!({"batch": json, "home": home.0, "frame": frame(|out| framed::put_message(&pb::Call::from(call), out))})
     };

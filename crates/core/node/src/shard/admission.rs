@@ -1,4 +1,4 @@
-//! Admission control: a fair queue for clients' jobs, which sheds load. See `journal/overload.md`.
+//! Admission control: a fair queue for clients' jobs. See `journal/overload.md`.
 //!
 //! A *job* is a client's request that has been validated and routed. An iteration of the event loop
 //! handles every message from a peer, because that work is already half done, but starts only a
@@ -8,43 +8,31 @@
 //! - Each partition has one queue for reads and one for batches, and the queues are served
 //!   round-robin. So a hot partition delays only itself. Clients that read before they write are
 //!   throttled at the read, because only those that get past it come back with a batch.
-//! - A burst, or the backlog from a stall or a failover, is left to drain. Jobs are shed only if
-//!   the congestion persists.
-//! - Reads are shed long before batches. Refusing a batch wastes the reads that led to it, and costs
-//!   a third of what committing it would.
+//! - The backlog is left to drain, unless the [`OverloadGate`] finds that it will not. The driver then
+//!   refuses the excess before it gets here, and the jobs that have waited too long are refused too.
+//! - The gate's share applies to the groups whose jobs have waited, or to all that the shard leads if its
+//!   thread is what they waited for. Nodes that send batches to those groups are told of it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::ops::Range;
 use std::time::Duration;
 
-use kore_model::{Instant, NotAttempted, PartitionId};
+use kore_model::{Instant, NodeId, PartitionId, RaftGroupId, Share};
 use kore_partition::rare;
 
 use super::leader_state::BUSY;
+use super::overload_gate::{MESSAGES_PER_ITERATION, OverloadGate, SLOW_SYNC};
+use super::raft_group_replica::RaftGroupReplica;
 use super::replica_table::ReplicaTable;
-use crate::Caller;
 use crate::context::Context;
+use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::state::LogFill;
+use crate::{Caller, Effect};
 
-/// The queue is congested if a job has waited this long. This is well below the silence after which
-/// a client suspects a node.
-const LONG_WAIT: Duration = Duration::from_millis(100);
-/// Congestion that lasts longer than this is overload, and not a passing backlog.
-const OVERLOAD_AFTER: Duration = Duration::from_secs(3);
-/// Congestion that returns within this time counts as continuous.
-const CONGESTION_GAP_MAX: Duration = Duration::from_secs(1);
-/// Overload is remembered for longer, because clients stay away for a while once they are refused. If
-/// it were forgotten meanwhile, they would build up another backlog, and all be refused again.
-const OVERLOAD_GAP_MAX: Duration = Duration::from_secs(5);
-/// Under overload, a job is refused as it arrives if the first in its queue has waited this long. Its
-/// memory and its socket are then still in the CPU's cache. One that has itself waited twice as long
-/// is refused too.
-const READ_WAIT_MAX: Duration = Duration::from_millis(25);
-const BATCH_WAIT_MAX: Duration = Duration::from_millis(150);
-/// The answer under overload, which is unlikely to end sooner.
-const OVERLOADED: NotAttempted = NotAttempted::Busy { retry_after: LONG_WAIT };
+/// Under overload, a job is refused once it has waited this long. Refusing a batch wastes the reads that led to it.
+const READ_WAIT_MAX: Duration = Duration::from_millis(30);
+const BATCH_WAIT_MAX: Duration = Duration::from_millis(60);
 /// A log write that has waited longer than this shows that the disk has a queue. Batches then wait
 /// here, where they can still be refused.
 const SYNC_MAX: Duration = Duration::from_millis(200);
@@ -55,11 +43,19 @@ pub(super) struct AdmissionQueue {
     /// The jobs, each with the time that it arrived. No queue in the map is empty.
     queues: BTreeMap<QueueKey, VecDeque<(Instant, QueuedRequest)>>,
     last_served: QueueKey,
+    jobs: usize,
     bytes: usize,
     /// How many jobs have started in this iteration.
     started: usize,
-    /// When the current congestion was first and last seen.
-    congestion: Option<Range<Instant>>,
+    /// The worker's count of inputs when this iteration began.
+    inputs: u64,
+    gate: OverloadGate,
+    /// Whether any iteration has been full in the gate's period.
+    was_thread_behind: bool,
+    /// While the gate is closed: the groups that it limits, and those that have sent the shard batches in
+    /// this period, each with its leader.
+    limited: BTreeSet<RaftGroupId>,
+    senders: BTreeMap<RaftGroupId, NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,6 +76,8 @@ pub(super) struct QueuedRequest {
     pub caller: Caller,
     pub body: JobBody,
     pub deadline: Instant,
+    /// Whether overload may refuse it. A group coordinator's job, for one, must get through.
+    pub is_sheddable: bool,
 }
 
 impl AdmissionQueue {
@@ -106,15 +104,12 @@ impl AdmissionQueue {
         // A quarter of the space is reserved for requests whose own queue is empty.
         let most = cx.state.config.queued_bytes;
         let room = if self.queues.contains_key(&key) { most / 4 * 3 } else { most };
-        if self.must_shed(key, cx.now.instant) {
-            rare!("a job was shed from the admission queue");
-            self.note_congestion(cx.now.instant);
-            cx.refuse(request.caller, OVERLOADED);
-        } else if self.bytes < room {
+        if self.bytes < room {
             rare!("a job waited in the admission queue");
-            self.bytes += request.body.bytes();
+            (self.jobs, self.bytes) = (self.jobs + 1, self.bytes + request.body.bytes());
             self.queues.entry(key).or_default().push_back((cx.now.instant, request));
         } else {
+            self.gate.note_dropped();
             cx.refuse(request.caller, BUSY);
         }
         None
@@ -128,7 +123,9 @@ impl AdmissionQueue {
         cx: &Context,
     ) -> Option<(PartitionId, QueuedRequest)> {
         let Some(key) = self.next_queue(replicas, cx) else {
-            self.started = 0;
+            let inputs = cx.state.inputs - std::mem::replace(&mut self.inputs, cx.state.inputs);
+            self.was_thread_behind |= !self.has_room(cx) || inputs > MESSAGES_PER_ITERATION;
+            self.gate.note_iteration(std::mem::take(&mut self.started), self.jobs, inputs);
             return None;
         };
         let queue = self.queues.get_mut(&key).expect("it was just found");
@@ -137,46 +134,69 @@ impl AdmissionQueue {
             self.queues.remove(&key);
         }
         (self.last_served, self.started) = (key, self.started + 1);
-        self.bytes -= request.body.bytes();
+        (self.jobs, self.bytes) = (self.jobs - 1, self.bytes - request.body.bytes());
         Some((key.partition, request))
     }
 
-    /// Looks for congestion, and refuses the requests that have waited too long.
-    pub fn tick(&mut self, cx: &mut Context) {
+    /// Notes that the leader of `group`, on `node`, has sent the shard a message about a batch.
+    #[inline]
+    pub fn note_sender(&mut self, node: NodeId, group: RaftGroupId) {
+        if !self.limited.is_empty() {
+            self.senders.insert(group, node);
+        }
+    }
+
+    /// Takes the share of another shard's groups.
+    pub fn hear_share(&mut self, share: Share, groups: Vec<RaftGroupId>, cx: &mut Context) {
+        if !groups.iter().any(|it| self.limited.contains(it)) {
+            self.gate.note_others_share(cx.now.instant, share);
+            cx.effects.push(Effect::Share(share, groups));
+        }
+    }
+
+    /// Runs the gate, and refuses the requests that have waited too long.
+    pub fn tick(&mut self, replicas: &ReplicaTable, cx: &mut Context) {
         assert_eq!(self.queues.is_empty(), self.bytes == 0, "the queued bytes are miscounted");
         let now = cx.now.instant;
-        let gap_max = if self.is_overloaded() { OVERLOAD_GAP_MAX } else { CONGESTION_GAP_MAX };
-        self.congestion.take_if(|congestion| now - congestion.end > gap_max);
-        if self.queues.values().any(|queue| now - queue[0].0 > LONG_WAIT) {
-            self.note_congestion(now);
+        if cx.state.wal.oldest_unsynced_wait(now) > SLOW_SYNC {
+            self.gate.note_slow_disk();
         }
-        let is_overloaded = self.is_overloaded();
+        let in_flight = || replicas.iter().map(RaftGroupReplica::batches_in_flight).sum::<usize>();
+        if self.gate.tick(now, || self.jobs + in_flight()) {
+            self.announce_share(replicas, cx);
+        }
+        let is_overloaded = self.gate.share().is_some();
         self.queues.retain(|key, queue| {
             queue.retain(|&(since, ref request)| {
-                let is_overdue =
-                    now >= request.deadline || (is_overloaded && now - since > 2 * key.wait_max());
-                if is_overdue {
+                let is_shed = is_overloaded && request.is_sheddable && now - since > key.wait_max();
+                let is_refused = is_shed || now >= request.deadline;
+                if is_refused {
                     rare!("a job was shed from the admission queue");
-                    self.bytes -= request.body.bytes();
-                    cx.refuse(request.caller, BUSY);
+                    (self.jobs, self.bytes) = (self.jobs - 1, self.bytes - request.body.bytes());
+                    self.gate.note_dropped();
+                    cx.refuse(request.caller, if is_shed { Share::REFUSAL } else { BUSY });
                 }
-                !is_overdue
+                !is_refused
             });
             !queue.is_empty()
         });
     }
 
-    fn note_congestion(&mut self, now: Instant) {
-        self.congestion.get_or_insert(now..now).end = now;
-    }
-
-    fn is_overloaded(&self) -> bool {
-        self.congestion.as_ref().is_some_and(|it| it.end - it.start > OVERLOAD_AFTER)
-    }
-
-    fn must_shed(&self, key: QueueKey, now: Instant) -> bool {
-        self.is_overloaded()
-            && self.queues.get(&key).is_some_and(|queue| now - queue[0].0 > key.wait_max())
+    fn announce_share(&mut self, replicas: &ReplicaTable, cx: &mut Context) {
+        let was_thread_behind = std::mem::take(&mut self.was_thread_behind);
+        let senders = std::mem::take(&mut self.senders);
+        let Some(share) = self.gate.share() else { return self.limited.clear() };
+        let layout = cx.state.map.layout();
+        self.limited.extend(self.queues.keys().map(|key| layout.group_of(key.partition)));
+        if was_thread_behind {
+            self.limited.extend(replicas.iter().map(|it| it.applier.state.id()));
+        }
+        self.limited.retain(|&it| replicas.get(it).is_some_and(|it| it.raft.is_leader()));
+        let groups = Vec::from_iter(self.limited.iter().copied());
+        for (group, node) in senders {
+            cx.send(node, group.into(), PeerMessage::Share(share, groups.clone()));
+        }
+        cx.effects.push(Effect::Share(share, groups));
     }
 
     fn next_queue(&self, replicas: &ReplicaTable, cx: &Context) -> Option<QueueKey> {

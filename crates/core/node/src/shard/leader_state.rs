@@ -181,6 +181,10 @@ impl LeaderState {
         self.has_work()
     }
 
+    pub fn batches_in_flight(&self) -> usize {
+        self.txn_leader.batches_in_flight()
+    }
+
     pub fn has_room_for_batch(&self, now: Instant) -> bool {
         self.output.vote_window.has_room(self.txn_leader.batches_in_flight(), now)
     }
@@ -249,7 +253,6 @@ impl LeaderState {
         }
         self.reads.refuse(now, &NotAttempted::unavailable(state.id()), cx);
         self.output.vote_window.set_round_trip(cx.state.health.round_trip);
-        self.output.vote_window.note_disk_wait(cx.state.wal.oldest_unsynced_wait(now));
         let hot = self.output.hot_detector.take_due(now, cx.state.config.hot_batches_per_second);
         cx.effects.extend(hot.into_iter().map(Effect::Hot));
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {

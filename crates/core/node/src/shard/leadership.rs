@@ -223,6 +223,10 @@ impl RaftGroupReplica {
             .is_none_or(|leader_state| leader_state.has_room_for_batch(now))
     }
 
+    pub fn batches_in_flight(&self) -> usize {
+        self.leadership.state.as_ref().map_or(0, |it| it.batches_in_flight())
+    }
+
     pub fn confirm_numbering(&mut self, version: u64) {
         self.leadership.state.iter_mut().for_each(|it| it.numbering.confirmed = Some(version));
     }

@@ -6,7 +6,8 @@
 //!
 //! A client's job passes through these modules in order:
 //!
-//! - `admission` queues it fairly, and sheds load. `in_flight` bounds the bytes of started batches,
+//! - `admission` queues it fairly, and `overload_gate` says how much more may come.
+//!   `in_flight` bounds the bytes of started batches,
 //!   and `vote_window` their number while other leaders are behind.
 //! - `leadership` refuses or holds it, unless this node leads the group.
 //! - `leader_state` gives a batch to two-phase commit, and a read to `reads`.
@@ -35,6 +36,7 @@ mod leadership;
 mod maintenance;
 mod migration;
 mod numbering;
+mod overload_gate;
 mod publishing;
 mod raft_group_replica;
 mod reads;
@@ -86,7 +88,7 @@ use crate::message;
 use crate::record::LogEntry;
 use crate::replica::{LogStorage, RAFT_TICK, Salvage};
 use crate::wal::{WalLocation, WalRecord};
-use crate::{Corrupt, Effect, Envelope, Input, Job, WorkerId, WorkerStatus};
+use crate::{Corrupt, Effect, Envelope, Input, Job, JobKind, WorkerId, WorkerStatus};
 
 /// The state of one shard.
 #[derive(Default)]
@@ -254,7 +256,8 @@ impl Shard {
                 {
                     return replica.run_snapshot_step(*step, caller, deadline, cx);
                 }
-                let request = QueuedRequest { caller, body: job.body, deadline };
+                let is_sheddable = matches!(job.kind(), JobKind::Batch | JobKind::Get);
+                let request = QueuedRequest { caller, body: job.body, deadline, is_sheddable };
                 // A follower's job skips the queue, so that the client is redirected at once.
                 let leads = self.replicas.get(id).is_some_and(|replica| replica.raft.is_leader());
                 let due = if leads {
@@ -404,7 +407,7 @@ impl Shard {
     fn start(&mut self, partition: PartitionId, request: QueuedRequest, cx: &mut Context) {
         let layout = cx.state.map.layout();
         let id = layout.group_of(partition);
-        let QueuedRequest { caller, mut body, deadline } = request;
+        let QueuedRequest { caller, mut body, deadline, .. } = request;
         if let RaftGroupSlot::Elsewhere(to) = self.replicas.slot(id) {
             let job = Job::for_partition(layout, partition, body);
             return cx.forward(to, Input::Job { caller, job, deadline });
@@ -442,6 +445,7 @@ impl Shard {
             return self.forward_letter(from, id, source, letter, cx);
         }
         routes::confirm(source, from, cx);
+        self.admission.note_sender(source.origin, source.from);
         if cx.state.read_budget.is_full() {
             self.count_reads(cx);
         }
@@ -512,6 +516,7 @@ impl Shard {
             PeerMessage::NumberingAnswer(version) => {
                 self.with_replica(group, |it| it.confirm_numbering(version))
             }
+            PeerMessage::Share(share, groups) => self.admission.hear_share(share, groups, cx),
             PeerMessage::Elected { term } if !cx.holds(group) => {
                 cx.effects.push(Effect::LeaderElsewhere { group: id, leader: from, term });
                 cx.send_to_shards(&LocalMessage::Elected(id, from));
@@ -594,7 +599,7 @@ impl Shard {
     }
 
     fn tick(&mut self, cx: &mut Context) {
-        self.admission.tick(cx);
+        self.admission.tick(&self.replicas, cx);
         self.count_reads(cx);
         self.in_flight.tick(&mut self.replicas, cx);
         self.tick_maintenance(cx);

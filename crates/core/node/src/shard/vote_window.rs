@@ -4,7 +4,7 @@
 //! whether the cluster keeps up. Its participants' votes do. Once those are late, every batch costs
 //! resends and inquiries, and then a timeout and a second attempt, which makes them later still. So
 //! while votes are late, the leader limits its batches in flight, and the rest wait in the admission
-//! queue, where they cost nothing. Only speed depends on this.
+//! queue, where they cost nothing, and where the overload gate sees them. Only speed depends on this.
 //!
 //! - Only votes that arrive are counted, so a silent participant limits nothing (rule 12).
 //! - One stall limits nothing either, because its late votes all arrive in one period.
@@ -22,10 +22,6 @@ use kore_partition::rare;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A period's votes are late if their mean wait exceeds this, and twice the normal wait.
 const LATE_AFTER: Duration = Duration::from_millis(75);
-/// While the window applies, the limit is only this and the wait for the disk. So short a queue still
-/// keeps every thread busy. A longer one makes each request dearer, because its memory leaves the cache
-/// and TCP acknowledges it in a packet of its own.
-const TARGET: Duration = Duration::from_millis(20);
 /// A vote takes two round trips, each about twice that to the nearest neighbour, and is held for up to
 /// two more. So many are allowed for, up to a time that still leaves most votes within their timeout.
 const ROUND_TRIPS: u32 = 8;
@@ -52,8 +48,6 @@ pub(super) struct VoteWindow {
     period_end: Instant,
     votes: u32,
     waited: Duration,
-    /// The longest that a write to our own log has waited in this period.
-    disk_wait: Duration,
 }
 
 impl VoteWindow {
@@ -65,10 +59,6 @@ impl VoteWindow {
         self.network_wait = NETWORK_WAIT_MAX.min(ROUND_TRIPS * round_trip);
     }
 
-    pub fn note_disk_wait(&mut self, wait: Duration) {
-        self.disk_wait = self.disk_wait.max(wait);
-    }
-
     /// Counts a vote that came `wait` after its Prepare was first sent.
     pub fn on_vote(&mut self, wait: Duration, in_flight: usize, now: Instant) {
         if now >= self.period_end {
@@ -76,15 +66,13 @@ impl VoteWindow {
                 self.end_period(self.waited / self.votes, in_flight, now);
             }
             (self.period_end, self.votes, self.waited) = (now + PERIOD, 0, Duration::ZERO);
-            self.disk_wait = Duration::ZERO;
         }
         (self.votes, self.waited) = (self.votes + 1, self.waited + wait);
     }
 
     fn end_period(&mut self, mean_wait: Duration, in_flight: usize, now: Instant) {
         let applies = now < self.applies_until;
-        let late_after = if applies { LATE_AFTER.min(TARGET + self.disk_wait) } else { LATE_AFTER };
-        let limit = (late_after + self.network_wait).max(2 * self.normal_wait);
+        let limit = (LATE_AFTER + self.network_wait).max(2 * self.normal_wait);
         if mean_wait <= limit {
             // A late period after one that was nearly late is a queue that grows, and no stall. If
             // we waited for another, its votes could time out.
@@ -147,7 +135,7 @@ mod tests {
         for period in 0..300 {
             let wait = Duration::from_micros(70) * in_flight as u32;
             assert!(
-                period < 10 || wait.abs_diff(TARGET) < TARGET / 2,
+                period < 10 || wait.abs_diff(LATE_AFTER) < LATE_AFTER / 2,
                 "{wait:?} in period {period}"
             );
             let now = Instant(0) + period * PERIOD;
@@ -158,7 +146,7 @@ mod tests {
 
     #[test]
     fn a_full_window_is_lifted_if_votes_are_just_as_late_however_small_it_gets() {
-        for wait in (21..75).map(Duration::from_millis) {
+        for wait in (76..150).map(Duration::from_millis) {
             let mut window = VoteWindow::default();
             assert!(!vote(&mut window, 0..4, SLOW));
             let is_lifted = (4..300).map(|period| Instant(0) + period * PERIOD).any(|now| {
@@ -167,16 +155,6 @@ mod tests {
             });
             assert!(is_lifted, "with votes that take {wait:?}, it stays at {}", window.size);
         }
-    }
-
-    #[test]
-    fn the_window_grows_back_though_a_slow_disk_keeps_votes_over_the_target() {
-        let mut window = VoteWindow::default();
-        assert!(!vote(&mut window, 0..4, SLOW));
-        assert!((4..16).any(|period| {
-            window.note_disk_wait(2 * TARGET);
-            vote(&mut window, period..period + 1, 2 * TARGET)
-        }));
     }
 
     #[test]

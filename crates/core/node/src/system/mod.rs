@@ -530,6 +530,7 @@ impl SystemWorker {
             | PeerMessage::Padding(_)
             | PeerMessage::Stamp(_)
             | PeerMessage::Elected { .. }
+            | PeerMessage::Share(..)
             | PeerMessage::NumberingAnswer(_)
             | PeerMessage::Txn(_)
             | PeerMessage::Transfer(_) => {}

@@ -31,10 +31,6 @@ impl RetryBudget {
         Self { credit: Self::FULL }
     }
 
-    pub fn empty() -> Self {
-        Self { credit: 0 }
-    }
-
     pub fn earn(&mut self) {
         self.credit = Self::FULL.min(self.credit + 1);
     }

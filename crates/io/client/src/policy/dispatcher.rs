@@ -11,7 +11,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
     Batch, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId, Response,
-    Timestamp, UnknownOutcome, limits,
+    Share, Shares, Timestamp, UnknownOutcome, limits,
 };
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
@@ -26,7 +26,7 @@ use super::pending_call::{CallStage, PendingCall};
 use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
 use super::repeats::{PROBE_GAP, RepeatPacer, RequestDigest};
 use super::router::Router;
-use super::shedding::LoadShedder;
+use super::shedding::shed;
 use super::{ClientStats, ClientTask, Effect, Input, PrefetchDepth};
 
 /// A node is suspected if a response is due and it sends nothing at all for this long. Its peers
@@ -58,7 +58,7 @@ pub struct Dispatcher<W> {
     id_clock: IdClock,
     refreshes: RefreshScheduler,
     budget: RetryBudget,
-    shedder: LoadShedder,
+    shares: Shares,
     repeats: RepeatPacer<Box<WaitingCall<W>>>,
     next_review: Option<Instant>,
     /// Whether that review is of all calls.
@@ -88,7 +88,7 @@ impl<W> Dispatcher<W> {
             id_clock: IdClock::default(),
             refreshes: RefreshScheduler::default(),
             budget: RetryBudget::full(),
-            shedder: LoadShedder::default(),
+            shares: Shares::default(),
             repeats: RepeatPacer::default(),
             next_review: None,
             have_routes_changed: false,
@@ -107,7 +107,6 @@ impl<W> Dispatcher<W> {
                 let mut pending = PendingCall::new(now, task, timeout);
                 pending.repeats = pending.request().and_then(|it| self.repeats.recognize(now, it));
                 let call = Box::new(WaitingCall { waiter, pending });
-                let reason = reason.or_else(|| self.shed(now, &call.pending));
                 if reason.is_none() {
                     self.budget.earn();
                 }
@@ -122,6 +121,9 @@ impl<W> Dispatcher<W> {
             Input::LeaderUpdates { node, leaders } => self.apply_leader_updates(now, node, leaders),
             Input::Capacity { node, has_spare } => self.confirmers.note_capacity(node, has_spare),
             Input::HotPartitions(partitions) => self.hot_homes.learn(now, partitions),
+            Input::Shares(shares) => {
+                shares.into_iter().for_each(|(group, share)| self.shares.learn(now, group, share));
+            }
             Input::Broken(node) => {
                 self.refreshes.note_break(now, node);
                 self.fail_connection(now, node, INTERRUPTED, effects);
@@ -294,14 +296,9 @@ impl<W> Dispatcher<W> {
         Ok(())
     }
 
-    /// Decides whether to fail a new call as busy without sending it. A repeat is paced instead.
-    fn shed(&mut self, now: Instant, pending: &PendingCall) -> Option<NotAttempted> {
-        (pending.repeats.is_none() && self.shedder.is_active(now)).then_some(())?;
-        let partition = pending.partition(&self.map().catalog).ok()?;
-        let leader = self.router.leader(self.map().group_of(partition?))?;
-        let (class, _) = pending.class(leader, partition)?;
-        let is_shed = self.shedder.should_shed(class, &mut self.rng);
-        is_shed.then_some(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT })
+    /// The share that limits the call, if a group that it needs is overloaded.
+    fn share_of(&self, now: Instant, pending: &PendingCall) -> Option<Share> {
+        self.shares.of(now, &self.map().catalog, pending.request()?)
     }
 
     fn on_response(
@@ -580,17 +577,16 @@ impl<W> Dispatcher<W> {
         effects: &mut Vec<Effect<W>>,
     ) {
         let sent = call.pending.stage;
-        // When a remote coordinator is busy, the cause is the batch's home.
-        let class = match sent {
-            CallStage::Sent { node, .. } => call.pending.class(node, call.pending.routed_to),
-            _ => None,
-        };
         call.pending.was_busy =
             matches!(received, Response::NotAttempted(NotAttempted::Busy { .. }));
-        let is_last = call.pending.was_busy
-            && class.is_some_and(|(class, _)| self.shedder.forbids_retry(class));
-        let budget = if is_last { &mut RetryBudget::empty() } else { &mut self.budget };
-        let mut response = call.pending.on_response(now, received, budget, &mut self.rng);
+        // A retry would only take the place of a new call.
+        let is_shed = call.pending.was_busy
+            && !call.pending.may_have_run()
+            && self.share_of(now, &call.pending).is_some();
+        let mut response = match received {
+            refusal if is_shed => Some(refusal),
+            other => call.pending.on_response(now, other, &mut self.budget, &mut self.rng),
+        };
         if call.pending.is_map_recent_enough(self.map()) {
             response = call.pending.on_map_refreshed(now, self.router.map(), &mut self.rng);
         }
@@ -604,15 +600,6 @@ impl<W> Dispatcher<W> {
         {
             let pending = &call.pending;
             self.repeats.note_served(pending.repeats.is_some(), now - at, pending.timeout());
-        }
-        if let Some((class, partition)) = class {
-            match response {
-                Some(Response::NotAttempted(NotAttempted::Busy { .. })) => {
-                    self.shedder.note_busy(now, class, partition);
-                }
-                Some(_) => self.shedder.note_served(class),
-                None => {}
-            }
         }
         self.advance(now, call, response, effects);
     }
@@ -628,7 +615,12 @@ impl<W> Dispatcher<W> {
     ) {
         let expired =
             || (now >= call.pending.deadline).then(|| call.pending.expire(&self.map().catalog));
-        if let Some(response) = response.or_else(expired) {
+        let response = response.or_else(expired).or_else(|| {
+            matches!(call.pending.stage, CallStage::Ready(at) if at <= now).then_some(())?;
+            let share = self.share_of(now, &call.pending)?;
+            shed(now, &mut call.pending, share, &mut self.rng)
+        });
+        if let Some(response) = response {
             let digest = || RequestDigest::of(call.pending.request()?);
             if invites_retry(&response)
                 && let Some(digest) = call.pending.repeats.or_else(digest)

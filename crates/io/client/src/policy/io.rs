@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{GroupId, MetadataProposal};
-use kore_model::{NodeId, NotAttempted, PartitionId, Request, Response, Timestamp};
+use kore_model::{
+    NodeId, NotAttempted, PartitionId, RaftGroupId, Request, Response, Share, Timestamp,
+};
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 
 /// What a caller asks the dispatcher to do.
@@ -49,6 +51,8 @@ pub enum Input<W> {
     LeaderUpdates { node: NodeId, leaders: Vec<Leadership> },
     /// Partitions that a node reports as hot.
     HotPartitions(Vec<PartitionId>),
+    /// The shares of requests that overloaded groups take.
+    Shares(Vec<(RaftGroupId, Share)>),
     /// Whether the node has the capacity for gets that the client confirms.
     Capacity { node: NodeId, has_spare: bool },
     /// The connection failed. What was sent on it may have arrived.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId, MetadataChange, MetadataProposal};
 use kore_model::{
     Batch, Catalog, Instant, Invalid, Layout, NodeId, NotAttempted, PartitionId, Request, Response,
-    UnknownOutcome, limits, prefetch, prefetch_shared,
+    Ticket, UnknownOutcome, limits, prefetch, prefetch_shared,
 };
 use kore_wire::CallOptions;
 use rand::Rng;
@@ -17,7 +17,6 @@ use super::ClientTask;
 use super::backoff::{RetryBudget, backoff};
 use super::read_confirmation::Confirmation;
 use super::repeats::RequestDigest;
-use super::shedding::CallClass;
 
 /// Retries after a leader change that have no backoff. A batch can meet two leadership transfers in
 /// a row: its home's and another partition's.
@@ -49,6 +48,8 @@ pub struct PendingCall {
     pub confirmation: Option<Box<Confirmation>>,
     /// Set if the call repeats one that has just failed.
     pub repeats: Option<RequestDigest>,
+    /// Drawn when a share first limits the call.
+    pub ticket: Option<Ticket>,
     submitted_at: Instant,
     /// The call's turn in a backlog. It is not sent again before this time.
     staggered_until: Option<Instant>,
@@ -57,7 +58,7 @@ pub struct PendingCall {
     retry_cutoff: Instant,
     /// Set once any copy may have been run.
     unknown_outcome: Option<UnknownOutcome>,
-    last_refusal: Option<NotAttempted>,
+    pub last_refusal: Option<NotAttempted>,
     map_check: MapCheck,
 }
 
@@ -109,6 +110,7 @@ impl PendingCall {
             must_send_to_home: false,
             confirmation: None,
             repeats: None,
+            ticket: None,
             submitted_at: now,
             staggered_until: None,
             retry_cutoff: now + (timeout - timeout / 8),
@@ -202,20 +204,8 @@ impl PendingCall {
         matches!(self.map_check, MapCheck::AwaitingBarrier { .. })
     }
 
-    /// Returns the call's class for load shedding, if it were sent to this node and partition.
-    pub fn class(
-        &self,
-        node: NodeId,
-        partition: Option<PartitionId>,
-    ) -> Option<(CallClass, PartitionId)> {
-        let (ClientTask::Request(request), partition) = (&self.task, partition?) else {
-            return None;
-        };
-        let is_batch = matches!(**request, Request::Batch(_) | Request::Cancel(_));
-        Some((
-            if is_batch { CallClass::BatchFor(partition) } else { CallClass::ReadAt(node) },
-            partition,
-        ))
+    pub fn may_have_run(&self) -> bool {
+        self.unknown_outcome.is_some()
     }
 
     /// Delays a call that has waited for a leader by a random time. Every client hears of a new
@@ -245,6 +235,7 @@ impl PendingCall {
             direct: true,
             coordinator: self.coordinator,
             unconfirmed: self.confirmation.is_some(),
+            ticket: self.ticket,
         }
     }
 

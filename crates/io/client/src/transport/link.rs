@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kore_model::{Instant, NotAttempted, PartitionId, Request, Response};
+use kore_model::{Instant, NotAttempted, PartitionId, RaftGroupId, Request, Response, Share};
 use kore_wire::framed::MAGIC;
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use parking_lot::Mutex;
@@ -34,6 +34,7 @@ pub enum LinkReport {
     Described(ClusterDescription),
     LeaderUpdates(Vec<Leadership>),
     HotPartitions(Vec<PartitionId>),
+    Shares(Vec<(RaftGroupId, Share)>),
     Capacity {
         has_spare: bool,
     },

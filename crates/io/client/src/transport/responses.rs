@@ -85,6 +85,9 @@ fn translate(message: pb::CallResponse) -> Result<LinkReport, kore_model::Invali
         Some(pb::call_response::Response::Description(description)) => {
             LinkReport::Described(maps::share((*description).try_into()?))
         }
+        Some(pb::call_response::Response::LeaderUpdates(updates)) if !updates.shares.is_empty() => {
+            LinkReport::Shares(framed::shares_in(updates))
+        }
         Some(pb::call_response::Response::LeaderUpdates(updates)) if updates.leaders.is_empty() => {
             LinkReport::HotPartitions(
                 updates.hot_partitions.into_iter().map(kore_model::PartitionId).collect(),

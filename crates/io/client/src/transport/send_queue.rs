@@ -229,8 +229,13 @@ mod tests {
         let size = if correlation_id.is_multiple_of(7) { 1 << 20 } else { 100 };
         let batch =
             Batch::new().put(kore_model::Key::new("t", "k"), vec![correlation_id as u8; size]);
-        let options =
-            CallOptions { timeout: TIMEOUT, direct: true, coordinator: None, unconfirmed: false };
+        let options = CallOptions {
+            timeout: TIMEOUT,
+            direct: true,
+            coordinator: None,
+            unconfirmed: false,
+            ticket: None,
+        };
         Call { correlation_id, options, request: Arc::new(Request::Batch(batch)) }
     }
 

@@ -56,6 +56,7 @@ impl Api {
         let mut generated_id = None;
         let response = async {
             self.node.auth.authorize_request(principal, &request)?;
+            self.admit_within_share(&request, options)?;
             self.node.auth.charge_request(principal, &request, permit.cost.request_bytes())?;
             limits::check_undated(&request)?;
             if let Request::Scan(scan) = request {
@@ -82,6 +83,22 @@ impl Api {
             .inspect_err(metrics::not_attempted)
             .unwrap_or_else(Response::NotAttempted);
         CallResponse { correlation_id, generated_id, response }
+    }
+
+    /// A request that will be forwarded meets its share in the forwarding client, and at the leader.
+    fn admit_within_share(
+        &self,
+        request: &Request,
+        mut options: CallOptions,
+    ) -> Result<(), NotAttempted> {
+        let (node, map) = (&self.node, self.node.view.borrow_map());
+        let is_led_here = |it| node.view.leader(node.group_of(it)) == Some(node.id);
+        match node.shares.admit(clock::instant(), &map.catalog, request, &mut options.ticket) {
+            Err(why) if options.direct || map.catalog.route(request).is_ok_and(is_led_here) => {
+                Err(why)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Describes the request for the audit log, if it is an admin's order to a partition.

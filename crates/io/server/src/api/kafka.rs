@@ -106,6 +106,10 @@ impl BrokerBackend for KafkaBackend {
         self.0.node.bulk.send(bytes).await
     }
 
+    fn overload_pause(&self) -> Duration {
+        self.0.node.own_share().pause()
+    }
+
     fn count_read(&self, bytes: usize) {
         self.0.node.auth.charge_read(&self.1, bytes);
     }

@@ -176,10 +176,11 @@ impl Api {
             && !principal.may_reroute(&call.request)
         {
             self.node.auth.authorize_request(principal, &call.request)?;
+            let map = self.node.view.borrow_map();
+            self.node.shares.admit(now, &map.catalog, &call.request, &mut call.options.ticket)?;
             self.node.auth.charge_request(principal, &call.request, cost.request_bytes())?;
             kore_model::limits::check_undated(&call.request)?;
             let given_id = principal.make_id_private(&mut call.request);
-            let map = self.node.view.borrow_map();
             match Job::new(&map, &call.request) {
                 // The task waits for a claim, or refuses the batch.
                 Ok(_) if self.key_claims.admit(&map, &call.request) != Ok(true) => {}

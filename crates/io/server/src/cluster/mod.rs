@@ -3,4 +3,5 @@
 pub mod addresses;
 pub mod hot_partitions;
 pub mod node_info;
+pub mod shares;
 pub mod view;

@@ -32,6 +32,8 @@ pub struct ClientConnection {
     pub elections_sent: u64,
     /// The same count for announcements of hot partitions.
     pub hot_announcements_sent: u64,
+    /// When it was last told the shares of overloaded groups.
+    pub shares_sent: Instant,
     /// What the client was last told of the node's spare capacity.
     pub spare_capacity_sent: Option<bool>,
     /// The bytes of a message that has only partly arrived.
@@ -73,6 +75,7 @@ impl ClientConnection {
             unacked_since: None,
             elections_sent,
             hot_announcements_sent: 0,
+            shares_sent: Instant(0),
             spare_capacity_sent: None,
             partial: Vec::new(),
             unsent: Bytes::new(),

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Instant, Invalid, Layout, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
-    TierCommand,
+    Instant, Invalid, Layout, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Share,
+    Term, TierCommand,
 };
 use kore_node::{Input, Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
@@ -27,6 +27,7 @@ use super::responses::ReplyTo;
 use super::staging_limit::StagingLimit;
 use super::withheld::WithheldOffsets;
 use crate::cluster::hot_partitions::HotPartitions;
+use crate::cluster::shares::NodeShares;
 use crate::cluster::view::LocalView;
 use crate::os::clock;
 use crate::security::{Authorizer, Security};
@@ -52,6 +53,7 @@ pub struct Node {
     workers: Box<[AtomicU16]>,
     pub view: Arc<LocalView>,
     pub hot_partitions: HotPartitions,
+    pub shares: NodeShares,
     pub load: Arc<NodeLoad>,
     pub bulk: Arc<BulkBudget>,
     pub security: Arc<Security>,
@@ -110,6 +112,7 @@ impl Node {
             auth: Authorizer::new(security.clone(), view.clone()),
             view,
             hot_partitions: HotPartitions::default(),
+            shares: NodeShares::default(),
             load: Arc::default(),
             bulk: Arc::default(),
             security,
@@ -128,6 +131,11 @@ impl Node {
             flush_record: None,
             network_delay: NetworkDelay::default(),
         })
+    }
+
+    /// The lowest share among the Raft groups that this node leads.
+    pub fn own_share(&self) -> Share {
+        self.shares.lowest(clock::instant(), |it| self.view.leader(it.into()) == Some(self.id))
     }
 
     pub fn group_of(&self, partition: PartitionId) -> GroupId {

@@ -282,6 +282,7 @@ impl WorkerDriver {
             }
             Effect::SlowNodes(nodes) => node.view.set_slow_nodes(nodes),
             Effect::Hot(partition) => node.hot_partitions.announce(partition),
+            Effect::Share(share, groups) => node.shares.learn(clock::instant(), share, &groups),
             Effect::Proven => node.proven.notify_one(),
             Effect::Trusted => node.trusted.notify_waiters(),
             Effect::ClocksJudged { are_accepted } => {

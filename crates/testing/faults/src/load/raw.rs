@@ -31,8 +31,13 @@ impl Actor {
     /// Asks every node for the row and for its term, and records each row that a quorum confirms.
     pub async fn get_from_every_node(&self, key: &Key) {
         let (clients, request) = (&self.clients, Request::Get(key.clone()));
-        let options =
-            CallOptions { timeout: TIMEOUT, direct: true, coordinator: None, unconfirmed: true };
+        let options = CallOptions {
+            timeout: TIMEOUT,
+            direct: true,
+            coordinator: None,
+            unconfirmed: true,
+            ticket: None,
+        };
         let partition = clients.map.catalog.partition_of_row(key);
         let calls = [
             pb::call::Request::Get(key.clone().into()),

@@ -69,6 +69,10 @@ impl BrokerBackend for RigHost {
 
     async fn wait_to_send(&self, _: usize) {}
 
+    fn overload_pause(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn count_read(&self, _: usize) {}
 
     fn now(&self) -> Timestamp {

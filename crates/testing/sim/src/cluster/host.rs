@@ -257,7 +257,7 @@ impl Cluster {
         }
     }
 
-    pub(super) fn clocks(&self, host: HostId) -> Now {
+    pub(crate) fn clocks(&self, host: HostId) -> Now {
         let Host { clock_error_ms, is_clock_synchronised, admits_clock_errors, .. } = self[host];
         let origin = self[host].incarnation().map(monotonic_origin).unwrap_or_default();
         let is_known_wrong = admits_clock_errors && clock_error_ms.abs() > SOUND_ERROR_MS;

@@ -43,6 +43,7 @@ pub struct Process {
     /// Whether a `trust-disk` has yet to succeed.
     pub is_trust_unanswered: bool,
     pub clocks: ClockStatus,
+    pub shares: kore_model::Shares,
     /// The last cluster time that it gave, and when.
     pub time: Option<(Timestamp, Time)>,
     pub time_origin: Option<kore_model::TimeOrigin>,
@@ -358,6 +359,7 @@ impl Cluster {
             time: None,
             time_origin: None,
             must_accept_clocks: false,
+            shares: kore_model::Shares::default(),
             event_ages: BTreeMap::new(),
             log,
             checkpointer,
@@ -529,6 +531,11 @@ impl Cluster {
                 }
                 Effect::Events(change) => self.change_events(host, change),
                 Effect::Hot(partition) => self.observations.push_back(Observation::Hot(partition)),
+                Effect::Share(share, groups) => {
+                    let now = self.clocks(host).instant;
+                    let shares = &mut self.running(host).shares;
+                    groups.into_iter().for_each(|group| shares.learn(now, group, share));
+                }
                 Effect::Clocks(status) => process.clocks = status,
                 Effect::Compaction { from: to, progress } => {
                     let progress = process.events.hear_progress(to, progress);

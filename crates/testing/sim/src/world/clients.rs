@@ -226,6 +226,13 @@ impl World {
 
     pub(super) fn answer(&mut self, path: Option<ReturnPath>, response: Response) {
         if let Some(ReturnPath(route, number)) = path {
+            let host = self.cluster.host_of(route.node);
+            let now = self.cluster.clocks(host).instant;
+            let process = self.cluster[host].process();
+            let shares = Vec::from_iter(process.into_iter().flat_map(|it| it.shares.current(now)));
+            if !shares.is_empty() {
+                self.send_back(route, Input::Shares(shares));
+            }
             self.send_back(
                 route,
                 Input::Responded { node: route.node, correlation_id: number, response },
@@ -394,10 +401,17 @@ impl World {
             ClientRequest::Call {
                 number,
                 operation,
-                options: CallOptions { timeout, coordinator, .. },
+                options: CallOptions { timeout, coordinator, ticket, .. },
                 ..
             } => {
-                self.admit(host, operation, coordinator, timeout, Some(ReturnPath(route, number)));
+                self.admit(
+                    host,
+                    operation,
+                    coordinator,
+                    timeout,
+                    ticket,
+                    Some(ReturnPath(route, number)),
+                );
             }
             ClientRequest::AlterCluster { number, proposal, timeout } => {
                 let caller = self.cluster.submit(host, Job::alter_cluster(proposal), timeout);

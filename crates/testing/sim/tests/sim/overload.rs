@@ -1,12 +1,15 @@
 //! A participant that is offered twice what it can do still does most of what it can, although its
-//! coordinators' own shards have time to spare. See `journal/overload.md`.
+//! coordinators' own shards have time to spare. The excess is refused, and only the excess. See
+//! `journal/overload.md` and `journal/overload-gate.md`.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use kore_commit::Message;
-use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
-use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
+use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response, Share};
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, OperationId, Shape, TABLE, World,
+};
 
 const HOME: PartitionId = PartitionId(0);
 const PARTICIPANTS: [u32; 2] = [1, 2];
@@ -25,45 +28,72 @@ fn a_queue_at_the_participants_does_not_fill_with_resends() -> Judgement {
 }
 
 #[test]
-fn a_first_backlog_is_left_to_drain_but_not_one_that_soon_follows_an_overload() -> Judgement {
+fn a_short_backlog_is_left_to_drain_and_one_that_keeps_growing_is_not() -> Judgement {
     let mut world = World::new(Shape::plain(3, 3), 0)?;
     hold_prepares(&mut world)?;
     let is_refusal = |it: &Response| matches!(it, Response::NotAttempted(_));
-    assert!(!overload(&mut world, 0..400)?.iter().any(is_refusal));
-    assert!(overload(&mut world, 400..STEPS)?.iter().any(is_refusal));
+    assert!(!overload(&mut world, 0..250)?.iter().any(is_refusal));
+    (0..2000).try_for_each(|_| step(&mut world))?;
+    assert!(!overload(&mut world, 250..500)?.iter().any(is_refusal));
+    assert!(overload(&mut world, 500..1000)?.iter().any(is_refusal));
+    (0..2000).try_for_each(|_| step(&mut world))?;
+    assert!(!overload(&mut world, 1000..1100)?.iter().any(is_refusal));
+    Ok(())
+}
+
+/// The library heeds the share. The copies that `overload` sends stand for a client that does not.
+#[test]
+fn a_client_that_heeds_the_share_fares_as_well_as_one_that_does_not_and_other_groups_are_spared()
+-> Judgement {
+    let mut world = World::new(Shape::plain(3, 3), 0)?;
+    hold_prepares(&mut world)?;
+    overload(&mut world, 0..1000)?;
+    let (mut heeding, mut heedless, mut elsewhere) = (Vec::new(), Vec::new(), Vec::new());
+    for nth in (1000..STEPS).step_by(5) {
+        let [ours, theirs] =
+            [1, 2].map(|it| world.history.begin(batch(&world, 2 * it * STEPS + nth)));
+        world.begin_call(0, ours, CALL_TIMEOUT);
+        world.send_copy(HostId(0), theirs, CALL_TIMEOUT);
+        let get =
+            world.history.begin(Request::Get(key_in(&world, PartitionId(1), 9 * STEPS + nth)));
+        world.begin_call(0, get, CALL_TIMEOUT);
+        heeding.push(ours);
+        heedless.push(theirs);
+        elsewhere.push(get);
+        overload(&mut world, nth..nth + 5)?;
+    }
     (0..1000).try_for_each(|_| step(&mut world))?;
-    assert!(overload(&mut world, STEPS..STEPS + 400)?.iter().any(is_refusal));
+
+    let answers = |all: &[OperationId]| {
+        Vec::from_iter(all.iter().filter_map(|&it| world.history.last_answer(it)))
+    };
+    let commits =
+        |all| answers(all).iter().filter(|it| matches!(it, Response::Final(Ok(_)))).count();
+    let (ours, theirs) = (commits(&heeding), commits(&heedless));
+    assert!(theirs > 100 && ours > theirs * 3 / 4, "{ours} and {theirs} of 400 committed");
+    assert!(answers(&heeding).len() < 300, "the library sent what it knew would be refused");
+    assert_eq!(answers(&elsewhere), [&Response::Row(None); 400]);
     Ok(())
 }
 
 #[test]
-fn under_overload_a_short_queue_sheds_some_reads_and_no_batch() -> Judgement {
+fn a_node_refuses_batches_that_need_another_nodes_overloaded_group() -> Judgement {
     let mut world = World::new(Shape::plain(3, 3), 0)?;
     hold_prepares(&mut world)?;
-    overload(&mut world, 0..STEPS)?;
-    (0..100).try_for_each(|_| step(&mut world))?;
-
-    let batches = (0..100).map(|nth| batch(&world, 2 * STEPS + nth)).collect();
-    let reads = vec![Request::Get(key_in(&world, HOME, 0)); 100];
+    overload(&mut world, 0..1000)?;
     let mut operations = Vec::new();
-    for requests in [batches, reads] {
-        for request in requests {
-            let operation = world.history.begin(request);
-            world.send_copy(HostId(0), operation, CALL_TIMEOUT);
-            operations.push(operation);
-        }
-        step(&mut world)?;
+    for nth in (1000..2000).step_by(10) {
+        let Request::Batch(batch) = batch(&world, 2 * STEPS + nth) else { unreachable!() };
+        let batch =
+            Batch { home: Some(PartitionId(1)), ..batch.put(key_in(&world, HOME, nth), vec![7]) };
+        operations.push(world.history.begin(Request::Batch(batch)));
+        world.send_copy(HostId(1), operations[operations.len() - 1], CALL_TIMEOUT);
+        overload(&mut world, nth..nth + 10)?;
     }
-    (0..500).try_for_each(|_| step(&mut world))?;
-
-    let count = |is_counted: fn(&Response) -> bool| {
-        let answers = operations.iter().filter_map(|&it| world.history.last_answer(it));
-        answers.filter(|it| is_counted(it)).count()
-    };
-    assert_eq!(count(|it| matches!(it, Response::Final(Ok(_)))), 100);
-    let served = count(|it| matches!(it, Response::Row(_)));
-    assert!((1..100).contains(&served), "{served} reads were served");
-    assert_eq!(count(|it| matches!(it, Response::NotAttempted(_))), 100 - served);
+    let refusal = Response::NotAttempted(Share::REFUSAL);
+    let refused =
+        operations.iter().filter(|&&it| world.history.last_answer(it) == Some(&refusal)).count();
+    assert!((20..90).contains(&refused), "{refused} of 100 were refused");
     Ok(())
 }
 

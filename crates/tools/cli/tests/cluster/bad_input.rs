@@ -45,6 +45,7 @@ pub async fn refusal_at(
             direct,
             coordinator: None,
             unconfirmed: false,
+            ticket: None,
         }
         .into(),
     );

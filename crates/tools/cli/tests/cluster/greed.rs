@@ -40,8 +40,13 @@ async fn assert_modest(kore: &Kore, bound: u64) {
 
 /// Sends all the copies down one pipeline, with no regard for their answers, and then reads those.
 async fn flood(kore: &Kore, request: Request, copies: u64) {
-    let options =
-        CallOptions { timeout: TEST_TIMEOUT, direct: true, coordinator: None, unconfirmed: false };
+    let options = CallOptions {
+        timeout: TEST_TIMEOUT,
+        direct: true,
+        coordinator: None,
+        unconfirmed: false,
+        ticket: None,
+    };
     let call = move |number| {
         pb::Call::from(Call { correlation_id: number, options, request: request.clone() })
     };
@@ -173,8 +178,13 @@ async fn framed_answers_that_nobody_reads_do_not_pile_up() {
     let large = kore.key_on(0, "large");
     kore.client.put(large.clone(), vec![7; 1_000_000]).await.unwrap();
     let reads = vec![large.clone(); 4].into_iter().fold(Batch::new(), Batch::read);
-    let options =
-        CallOptions { timeout: TEST_TIMEOUT, direct: true, coordinator: None, unconfirmed: false };
+    let options = CallOptions {
+        timeout: TEST_TIMEOUT,
+        direct: true,
+        coordinator: None,
+        unconfirmed: false,
+        ticket: None,
+    };
     let call = pb::Call::from(Call { correlation_id: 0, options, request: Request::Batch(reads) });
     let mut unread = Vec::new();
     for _ in 0..400 {

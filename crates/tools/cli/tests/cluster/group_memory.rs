@@ -26,8 +26,13 @@ async fn start(nodes: usize) -> Kore {
 }
 
 fn message(group: &str, request: NativeGroupRequest) -> pb::GroupRequest {
-    let options =
-        CallOptions { timeout: TEST_TIMEOUT, direct: false, coordinator: None, unconfirmed: false };
+    let options = CallOptions {
+        timeout: TEST_TIMEOUT,
+        direct: false,
+        coordinator: None,
+        unconfirmed: false,
+        ticket: None,
+    };
     GroupCall { group: group.into(), options, request }.into()
 }
 

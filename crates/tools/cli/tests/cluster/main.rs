@@ -65,6 +65,7 @@ mod membership;
 mod memory;
 mod outages;
 mod outcomes;
+mod overload;
 mod racks;
 mod raft_groups;
 mod random;

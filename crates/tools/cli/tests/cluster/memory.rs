@@ -98,6 +98,7 @@ fn get_through_a_follower(kore: &Kore, number: u64) -> pb::Call {
         direct: false,
         coordinator: None,
         unconfirmed: false,
+        ticket: None,
     };
     Call { correlation_id: number, options, request: Request::Get(kore.key_on(1, "large")) }.into()
 }

@@ -8,6 +8,7 @@ mod id_clock;
 mod load;
 mod names;
 mod repeats;
+mod shares;
 mod tailing;
 mod unknown_outcomes;
 

@@ -4,7 +4,7 @@
 //! - A response is encoded only once the socket has taken all earlier bytes. What the socket does
 //!   not take counts against the node's memory budget, as does a call that has partly arrived. The
 //!   budget may then evict the connection.
-//! - Leader updates are piggybacked on a response, and so need no write of their own.
+//! - Leader updates and shares are piggybacked on a response, and so need no write of their own.
 //! - Buffers grow only as bytes arrive, so a false length allocates nothing.
 
 use std::io::{self, ErrorKind, Read, Write};
@@ -149,6 +149,9 @@ impl ClientConnection {
             let hot = node.hot_partitions.announced_since(&mut self.hot_announcements_sent);
             if !hot.is_empty() {
                 framed::put_hot_partitions(hot, buffer);
+            }
+            if let Some(shares) = node.shares.due(now, &mut self.shares_sent) {
+                framed::put_shares(shares, buffer);
             }
             let has_spare = node.load.has_spare_capacity();
             let has_changed = self.spare_capacity_sent.replace(has_spare) != Some(has_spare);

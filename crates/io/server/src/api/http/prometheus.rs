@@ -11,7 +11,7 @@ use std::time::Duration;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use kore_control::QuotaShares;
-use kore_model::Collection;
+use kore_model::{Collection, Share};
 use kore_storage::WrittenBytes;
 use kore_wire::{CollectionSizes, NodeStatus, ReplicaStatus, TierStatus};
 use rustix::process::{Resource, getrlimit};
@@ -186,6 +186,8 @@ fn cluster(out: &mut Exposition, api: &Api) {
         .labelled(&[("state", "leader")], held.led)
         .labelled(&[("state", "follower")], held.followed)
         .labelled(&[("state", "leaderless")], held.leaderless);
+    out.gauge("kore_admitted_ratio", "The lowest share of gets that a group led here takes.")
+        .value(f64::from(node.own_share().0) / f64::from(Share::ALL.0));
     out.counter("kore_leader_changes_total", "New leaders that this node's replicas have seen.")
         .value(node.view.elections());
 

@@ -50,8 +50,13 @@ async fn requests_and_bytes_are_held_to_their_rates() {
     let quotas = Quotas { requests_per_second: NonZero::new(20), ..Quotas::default() };
     kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
     let served = async |token, direct| {
-        let options =
-            CallOptions { timeout: TEST_TIMEOUT, direct, coordinator: None, unconfirmed: false };
+        let options = CallOptions {
+            timeout: TEST_TIMEOUT,
+            direct,
+            coordinator: None,
+            unconfirmed: false,
+            ticket: None,
+        };
         let get = move |number| {
             Call { correlation_id: number, options, request: Request::Get(key("k")) }.into()
         };

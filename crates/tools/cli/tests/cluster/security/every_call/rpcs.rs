@@ -21,8 +21,13 @@ use crate::support::users::grants;
 use crate::support::{STREAM, TABLE, TEST_TIMEOUT, key};
 
 pub const FIRST: StreamPartition = StreamPartition(0);
-const OPTIONS: CallOptions =
-    CallOptions { timeout: TEST_TIMEOUT, direct: false, coordinator: None, unconfirmed: false };
+const OPTIONS: CallOptions = CallOptions {
+    timeout: TEST_TIMEOUT,
+    direct: false,
+    coordinator: None,
+    unconfirmed: false,
+    ticket: None,
+};
 
 #[derive(Clone, Debug)]
 pub enum Rpc {

@@ -1,0 +1,157 @@
+//! The gate in front of a model of a shard, which starts 100 requests in each millisecond.
+
+use super::*;
+
+const CAPACITY: usize = 100;
+
+#[derive(Default)]
+struct Shard {
+    gate: OverloadGate,
+    millis: u64,
+    queued: usize,
+    in_flight: usize,
+    started: usize,
+    refused: usize,
+}
+
+impl Shard {
+    /// Offers so many requests in each millisecond, and can start so many.
+    fn run(&mut self, millis: u64, offered: usize, capacity: usize) {
+        for _ in 0..millis {
+            let share = self.gate.share().unwrap_or(Share::ALL);
+            let admitted = offered * usize::from(share.0) / 1000;
+            let started = capacity.min(self.queued + admitted);
+            self.queued = self.queued + admitted - started;
+            (self.started, self.refused) =
+                (self.started + started, self.refused + offered - admitted);
+            self.gate.note_iteration(started, self.queued, 0);
+            self.tick();
+        }
+    }
+
+    fn tick(&mut self) {
+        self.millis += 1;
+        self.gate.tick(Instant(1000 * self.millis), || self.queued + self.in_flight);
+        while self.gate.share().is_some() && self.queued > 60 * CAPACITY {
+            self.drop_one();
+        }
+    }
+
+    fn drop_one(&mut self) {
+        (self.queued, self.refused) = (self.queued - 1, self.refused + 1);
+        self.gate.note_dropped();
+    }
+}
+
+#[test]
+fn overload_costs_only_the_excess_and_ends_with_the_load() {
+    for offered in [130, 200, 500] {
+        let mut shard = Shard::default();
+        shard.run(700, offered, CAPACITY);
+        assert!(shard.gate.share().is_some(), "{offered} went unnoticed");
+        shard.run(1300, offered, CAPACITY);
+        shard.started = 0;
+        for _ in 0..100 {
+            shard.run(100, offered, CAPACITY);
+            assert!(shard.queued < 40 * CAPACITY, "{} wait, of {offered}", shard.queued);
+        }
+        assert!(shard.started > 9700 * CAPACITY, "{} started, of {offered}", shard.started);
+
+        shard.run(1200, 80, CAPACITY);
+        shard.refused = 0;
+        shard.run(600, 80, CAPACITY);
+        assert_eq!((shard.refused, shard.gate.share()), (0, None));
+    }
+}
+
+#[test]
+fn fourfold_bursts_at_half_of_capacity_are_refused_nothing() {
+    let mut shard = Shard::default();
+    for _ in 0..20 {
+        shard.run(100, 200, CAPACITY);
+        shard.run(900, 50, CAPACITY);
+    }
+    assert_eq!(shard.refused, 0);
+}
+
+#[test]
+fn the_backlog_of_a_stalled_disk_is_left_to_drain() {
+    let mut shard = Shard::default();
+    for _ in 0..900 {
+        shard.gate.note_slow_disk();
+        shard.run(1, 75, 0);
+    }
+    shard.queued -= 15_000;
+    shard.run(5000, 75, CAPACITY);
+    assert_eq!((shard.refused, shard.queued), (0, 0));
+}
+
+#[test]
+fn the_backlog_of_a_stolen_core_is_left_to_drain() {
+    let mut shard = Shard::default();
+    shard.run(1000, 75, CAPACITY);
+    shard.millis += 600;
+    // The backlog takes a while to come out of the sockets.
+    shard.run(200, 300, CAPACITY);
+    shard.run(5000, 75, CAPACITY);
+    assert_eq!((shard.refused, shard.queued), (0, 0));
+}
+
+#[test]
+fn batches_that_wait_for_a_quorum_are_no_overload() {
+    let mut shard = Shard::default();
+    for _ in 0..10_000 {
+        shard.in_flight += 30;
+        shard.run(1, 90, CAPACITY);
+    }
+    assert_eq!(shard.refused, 0);
+}
+
+#[test]
+fn callers_that_wait_for_their_answers_are_limited_only_if_their_queue_is_long_and_lasts() {
+    let mut shard = Shard { queued: 50 * CAPACITY, ..Shard::default() };
+    shard.run(10_000, CAPACITY, CAPACITY);
+    assert_eq!(shard.refused, 0);
+
+    let mut shard = Shard { queued: 500 * CAPACITY, ..Shard::default() };
+    shard.run(2900, CAPACITY, CAPACITY);
+    assert_eq!(shard.refused, 0);
+    shard.run(200, CAPACITY, CAPACITY);
+    assert!(shard.refused > 0);
+}
+
+#[test]
+fn requests_that_expire_in_the_queue_count_as_its_growth() {
+    let mut shard = Shard::default();
+    for _ in 0..700 {
+        shard.run(1, 200, CAPACITY);
+        while shard.queued > 40 * CAPACITY {
+            shard.drop_one();
+        }
+    }
+    assert!(shard.gate.share().is_some());
+}
+
+#[test]
+fn a_growing_backlog_of_peers_messages_is_overload() {
+    let mut shard = Shard::default();
+    // Each iteration takes all that came during the last, at 100 messages in a millisecond.
+    let mut messages = 1000;
+    while shard.gate.share().is_none() {
+        assert!(shard.millis < 1500);
+        shard.gate.note_iteration(0, 0, messages);
+        shard.millis += messages / 100;
+        shard.tick();
+        messages += 300;
+    }
+}
+
+#[test]
+fn an_overloaded_peer_shortens_the_grace_of_a_shard_with_a_long_queue_and_of_no_other() {
+    for (queued, is_closed) in [(0, false), (80 * CAPACITY, true)] {
+        let mut shard = Shard { queued, ..Shard::default() };
+        shard.gate.note_others_share(Instant(0), Share(500));
+        shard.run(100, CAPACITY, CAPACITY);
+        assert_eq!(shard.gate.share().is_some(), is_closed);
+    }
+}
