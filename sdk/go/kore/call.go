@@ -23,8 +23,7 @@ type request struct {
 	// withOptions replaces body for a request that carries its own options.
 	withOptions func(*korepb.CallOptions) *korepb.Call
 	// hold is how long the node may delay the response on purpose.
-	hold time.Duration
-	// batch is set if the request may go to a remote coordinator.
+	hold  time.Duration
 	batch *Batch
 	id    RequestID
 	// hasPartitions is set if the request can name a stream's partitions. It reports whether the map
@@ -36,6 +35,8 @@ type request struct {
 	// an earlier copy may have run, and needs to know why the last was invalid.
 	isRepeatable bool
 	isGet        bool
+	// key is that of a get.
+	key Key
 }
 
 // call is one request across all its copies. It runs on its caller's goroutine.
@@ -61,6 +62,11 @@ type call struct {
 	isRepeat bool
 	hasTurn  bool
 	lastSent time.Duration
+	// needsHome is set once a remote coordinator has said that only the home can take the batch.
+	needsHome bool
+	// home is where the last copy was routed, and ticket is 0 until a share limits the call.
+	home   group
+	ticket uint32
 }
 
 // do runs the request until it has a response that is neither not_attempted nor unknown.
@@ -100,8 +106,23 @@ func (c *call) run() (result, error) {
 			}
 			continue
 		}
-		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup}
-		if c.batch != nil {
+		c.home = g
+		if share := c.share(); share < wholeShare {
+			if c.unknown != "" {
+				c.ticket = 1
+			} else if c.ticket == 0 {
+				if c.ticket = drawTicket(c.isGet); c.isRepeat {
+					c.lastRefusal = overloaded()
+					c.wait(nil, min(repeatPause, c.deadline-now))
+					continue
+				}
+			}
+			if c.ticket > share {
+				return result{}, overloaded()
+			}
+		}
+		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup, ticket: c.ticket}
+		if c.batch != nil && !c.needsHome {
 			if options.coordinator = router.hotHomes.coordinator(m, g, c.batch, now); options.coordinator != noGroup {
 				g = options.coordinator
 			}
@@ -131,6 +152,10 @@ func (c *call) run() (result, error) {
 			return result{}, err
 		}
 	}
+}
+
+func (c *call) share() uint32 {
+	return c.client.router.shares.of(c.client.router.clusterMap.Load(), c.home, &c.request)
 }
 
 // awaitTurn returns when a repeat has got its turn, or should ask again.
@@ -202,8 +227,7 @@ func (c *call) interpret(response *korepb.CallResponse, from uint32, sentTo grou
 	}
 	if hint := refusal.GetNotLeader(); hint != nil {
 		if g := groupOf(hint.Partition); options.coordinator != noGroup && g != options.coordinator {
-			// Only the home can take this batch.
-			c.batch = nil
+			c.needsHome = true
 		} else {
 			c.client.router.redirect(from, g, hint.GetLeader())
 			if g != sentTo {
@@ -223,6 +247,9 @@ func (c *call) prepareRetry(lost Reason, refusal *NotAttemptedError) error {
 		c.unknown = lost
 	} else if refusal.Invalid {
 		return c.handleInvalid(refusal, false)
+	} else if refusal.Reason == Busy && c.unknown == "" && c.share() < wholeShare {
+		// A retry would only take the place of a new call.
+		return refusal
 	} else if isFree = refusal.Reason == notLeader; !isFree {
 		c.lastRefusal, pause = refusal, refusal.RetryAfter
 	}

@@ -145,7 +145,7 @@ func (c *Client) Get(ctx context.Context, key Key) (*Row, error) {
 		return nil, invalid(Malformed, "%v", e.err)
 	}
 	route := func(m *clusterMap) (group, *NotAttemptedError) { return m.groupOfKey(key), nil }
-	r, err := c.do(ctx, request{route: route, body: e.out, isRepeatable: true, isGet: true})
+	r, err := c.do(ctx, request{route: route, body: e.out, isRepeatable: true, isGet: true, key: key})
 	if err != nil {
 		return nil, err
 	}

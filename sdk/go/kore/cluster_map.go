@@ -1,6 +1,10 @@
 package kore
 
-import "example.com/kore/sdk/go/korepb"
+import (
+	"cmp"
+
+	"example.com/kore/sdk/go/korepb"
+)
 
 // group is a Raft group: one of the cluster's partitions, or the control group.
 type group int32
@@ -22,6 +26,7 @@ type clusterMap struct {
 	cluster    uint64
 	version    uint64
 	partitions uint32
+	raftGroups uint32
 	// addresses has the members that are not retired.
 	addresses  map[uint32]string
 	control    *korepb.Placement
@@ -35,6 +40,7 @@ func newClusterMap(m *korepb.ClusterMap) *clusterMap {
 		cluster:    m.Cluster,
 		version:    m.Version,
 		partitions: max(m.Settings.GetPartitions(), 1),
+		raftGroups: cmp.Or(m.Settings.GetRaftGroups(), m.Settings.GetPartitions(), 1),
 		addresses:  map[uint32]string{},
 		control:    m.Control,
 		placements: m.Partitions,

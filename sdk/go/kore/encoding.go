@@ -22,6 +22,8 @@ type callOptions struct {
 	timeout time.Duration
 	// coordinator is noGroup unless a hot home's batch goes to another partition's leader.
 	coordinator group
+	// ticket is 0 unless a share limits the call.
+	ticket uint32
 }
 
 func (o callOptions) timeoutMs() uint32 { return uint32(min(max(o.timeout.Milliseconds(), 1), 60_000)) }
@@ -53,6 +55,9 @@ func appendCall(out []byte, correlationID uint64, options callOptions, body []by
 	e.varint(2, 1)
 	if options.coordinator != noGroup {
 		e.varint(3, uint64(options.coordinator))
+	}
+	if options.ticket != 0 {
+		e.varint(7, uint64(options.ticket))
 	}
 	e.end(start)
 	e.out = append(e.out, body...)

@@ -25,6 +25,7 @@ type router struct {
 	clock      idClock
 	monitor    monitor
 	hotHomes   hotHomes
+	shares     shares
 
 	mu sync.RWMutex
 	// routes has the control group, and then each partition.
@@ -253,6 +254,7 @@ func (r *router) learn(from *node, response *korepb.CallResponse) {
 		defer r.mu.Unlock()
 		r.applyLeaderUpdates(it.LeaderUpdates.Leaders)
 		r.hotHomes.learn(it.LeaderUpdates.HotPartitions)
+		r.shares.learn(it.LeaderUpdates)
 		r.broadcast()
 	case *korepb.CallResponse_MapVersion:
 		r.mu.Lock()

@@ -841,7 +841,7 @@ func (x *ClusterDescription) GetTimeMs() uint64 {
 }
 
 // Routing hints that a node sends on a framed pipeline without being asked. One message has either
-// `leaders` or `hot_partitions`.
+// `leaders`, `hot_partitions`, or `overloaded_groups` and `shares`.
 type LeaderUpdates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leader changes that the node has recently heard of, oldest first. Some may be missing.
@@ -849,6 +849,10 @@ type LeaderUpdates struct {
 	// Partitions that this node leads, and that are the home of very many batches. For the next few
 	// seconds, take load off them by setting `CallOptions.coordinator` for their batches.
 	HotPartitions []uint32 `protobuf:"varint,2,rep,packed,name=hot_partitions,json=hotPartitions,proto3" json:"hot_partitions,omitempty"`
+	// Raft groups that are overloaded, or have just been. See `ClusterSettings.raft_groups`.
+	OverloadedGroups []uint32 `protobuf:"varint,3,rep,packed,name=overloaded_groups,json=overloadedGroups,proto3" json:"overloaded_groups,omitempty"`
+	// For each of those groups, the highest `CallOptions.ticket` that it takes in the next 500 ms.
+	Shares        []uint32 `protobuf:"varint,4,rep,packed,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +897,20 @@ func (x *LeaderUpdates) GetLeaders() []*Leadership {
 func (x *LeaderUpdates) GetHotPartitions() []uint32 {
 	if x != nil {
 		return x.HotPartitions
+	}
+	return nil
+}
+
+func (x *LeaderUpdates) GetOverloadedGroups() []uint32 {
+	if x != nil {
+		return x.OverloadedGroups
+	}
+	return nil
+}
+
+func (x *LeaderUpdates) GetShares() []uint32 {
+	if x != nil {
+		return x.Shares
 	}
 	return nil
 }
@@ -1198,7 +1216,7 @@ type ClusterSettings struct {
 	// How long a node may be silent before its replicas are rebuilt on other nodes.
 	ReplaceAfterMs uint64 `protobuf:"varint,5,opt,name=replace_after_ms,json=replaceAfterMs,proto3" json:"replace_after_ms,omitempty"`
 	// Partition `p` is in the Raft group `p % raft_groups`, and a group's partitions have the same replicas
-	// and leader. Routing needs none of this. If unset, each partition is a group.
+	// and leader. Only `LeaderUpdates.shares` needs this. If unset, each partition is a group.
 	RaftGroups    *uint32 `protobuf:"varint,6,opt,name=raft_groups,json=raftGroups,proto3,oneof" json:"raft_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3293,10 +3311,12 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\aleaders\x18\x04 \x03(\v2\x13.kore.v1.LeadershipR\aleaders\x12\x1c\n" +
 	"\atime_ms\x18\x05 \x01(\x04H\x00R\x06timeMs\x88\x01\x01B\n" +
 	"\n" +
-	"\b_time_msJ\x04\b\x06\x10\a\"e\n" +
+	"\b_time_msJ\x04\b\x06\x10\a\"\xaa\x01\n" +
 	"\rLeaderUpdates\x12-\n" +
 	"\aleaders\x18\x01 \x03(\v2\x13.kore.v1.LeadershipR\aleaders\x12%\n" +
-	"\x0ehot_partitions\x18\x02 \x03(\rR\rhotPartitions\"\x96\x01\n" +
+	"\x0ehot_partitions\x18\x02 \x03(\rR\rhotPartitions\x12+\n" +
+	"\x11overloaded_groups\x18\x03 \x03(\rR\x10overloadedGroups\x12\x16\n" +
+	"\x06shares\x18\x04 \x03(\rR\x06shares\"\x96\x01\n" +
 	"\n" +
 	"Leadership\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +

@@ -40,7 +40,10 @@ type CallOptions struct {
 	Coordinator *uint32 `protobuf:"varint,3,opt,name=coordinator,proto3,oneof" json:"coordinator,omitempty"`
 	// For a `direct` get on a pipeline. It allows the leader to respond with an `UnconfirmedRead`,
 	// which saves a round trip. Use it only while the node reports `CallResponse.has_spare_capacity`.
-	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The ticket that the client has drawn for a get or a batch, from 1 to 1000, if it knows of a share that
+	// limits the call. See `LeaderUpdates.shares`. With 0, the node draws one if it needs one.
+	Ticket        uint32 `protobuf:"varint,7,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,17 +106,25 @@ func (x *CallOptions) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *CallOptions) GetTicket() uint32 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
 var File_kore_v1_options_proto protoreflect.FileDescriptor
 
 const file_kore_v1_options_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/options.proto\x12\akore.v1\"\xa9\x01\n" +
+	"\x15kore/v1/options.proto\x12\akore.v1\"\xc1\x01\n" +
 	"\vCallOptions\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12%\n" +
 	"\vcoordinator\x18\x03 \x01(\rH\x00R\vcoordinator\x88\x01\x01\x12 \n" +
-	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmedB\x0e\n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12\x16\n" +
+	"\x06ticket\x18\a \x01(\rR\x06ticketB\x0e\n" +
 	"\f_coordinatorJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aBC\n" +
 	"\x11dev.kore.proto.v1B\fOptionsProtoP\x01Z\x1eexample.com/kore/sdk/go/korepbb\x06proto3"
 

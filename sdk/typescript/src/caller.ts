@@ -21,6 +21,7 @@ import * as pb from "./messages.js";
 import type { Pipeline } from "./pipeline.js";
 import { RepeatPacer } from "./repeats.js";
 import type { Router } from "./router.js";
+import { drawTicket, overloaded, REPEAT_PAUSE, WHOLE_SHARE } from "./shares.js";
 import type { RequestId } from "./values.js";
 import { backoff, monotonic, Notifier, RetryBudget } from "./waiting.js";
 
@@ -89,6 +90,10 @@ class Call {
   readonly #isRepeat: boolean;
   #hasTurn = false;
   #lastSent = this.#began;
+  /** Where the last copy was routed. */
+  #home = CONTROL;
+  /** It is 0 until a share limits the call. */
+  #ticket = 0;
 
   constructor(
     private readonly caller: Caller,
@@ -142,6 +147,21 @@ class Call {
         this.route(await this.#latestMap());
         continue;
       }
+      this.#home = group;
+      const share = this.#share(now);
+      if (share < WHOLE_SHARE) {
+        if (this.#unknown) {
+          this.#ticket = 1;
+        } else if (!this.#ticket) {
+          this.#ticket = drawTicket(this.request);
+          if (this.#isRepeat) {
+            this.#lastRefusal = overloaded();
+            await new Notifier().wait(Math.min(REPEAT_PAUSE, this.#deadline - now), signal);
+            continue;
+          }
+        }
+        if (this.#ticket > share) throw overloaded();
+      }
       const node = router.findLeader(group);
       if (!node?.pipeline) {
         if (node) router.connect(node);
@@ -172,6 +192,10 @@ class Call {
     }
   }
 
+  #share(now: number): number {
+    return this.#router.shares.of(now, this.#router.map, this.#home, this.request);
+  }
+
   #send(pipeline: Pipeline, group: number, now: number): Promise<pb.CallResponse | UnknownReason> {
     const { holdMs = 0, signal } = this.options;
     const timeoutMs = Math.max(Math.floor(Math.min(this.#deadline - now, 60_000) * 0.9), 1);
@@ -194,6 +218,7 @@ class Call {
           due: now + holdMs,
           ends: now + timeoutMs,
           deadline: this.#deadline,
+          ticket: this.#ticket,
           resolve,
         },
         now,
@@ -235,6 +260,9 @@ class Call {
     } else if (!failure.retryable) {
       await this.#checkName(failure);
       isFree = true;
+    } else if (failure.reason === "busy" && !this.#unknown && this.#share(monotonic()) < WHOLE_SHARE) {
+      // A retry would only take the place of a new call.
+      throw failure;
     } else if (!isLeaderChange) {
       this.#lastRefusal = failure;
       pause = failure.retryAfterMs;

@@ -29,6 +29,7 @@ export class ClusterMap {
   readonly cluster: bigint;
   readonly version: bigint;
   readonly partitions: number;
+  readonly raftGroups: number;
   readonly addresses: Map<number, string>;
   readonly placements: Map<number, number[]>;
   readonly tables: Set<string>;
@@ -39,6 +40,7 @@ export class ClusterMap {
     this.cluster = message.cluster;
     this.version = message.version;
     this.partitions = message.settings?.partitions || 1;
+    this.raftGroups = message.settings?.raftGroups || this.partitions;
     this.addresses = new Map(members.map((it) => [it.node, it.address]));
     this.placements = new Map(message.partitions.map((it, group) => [group, it.replicas]));
     this.placements.set(CONTROL, message.control?.replicas ?? []);

@@ -6,6 +6,7 @@ export {
   AlterClusterRequest,
   ClusterDescription,
   ClusterMap,
+  LeaderUpdates,
   NodeState,
   StreamInfo,
 } from "./generated/kore/v1/cluster.js";

@@ -23,6 +23,8 @@ export interface Attempt {
   /** When the node must give it up, which is before the client does. */
   ends: number;
   deadline: number;
+  /** It is 0 unless a share limits the call. */
+  ticket: number;
   /** Takes the response, or else the reason why none came. */
   resolve: (result: CallResponse | UnknownReason) => void;
 }
@@ -82,12 +84,12 @@ export class Pipeline {
     const { socket } = this.connection;
     const now = monotonic();
     socket.cork();
-    for (const [id, { body, ends }] of this.#unsent) {
+    for (const [id, { body, ends, ticket }] of this.#unsent) {
       if (socket.writableNeedDrain) break;
       this.#unsent.delete(id);
       this.#unsentBytes -= body.length;
       if (ends <= now) continue;
-      socket.write(callHead(id, Math.max(Math.floor(ends - now), 1), body.length));
+      socket.write(callHead(id, Math.max(Math.floor(ends - now), 1), body.length, ticket));
       socket.write(body);
     }
     socket.uncork();

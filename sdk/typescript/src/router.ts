@@ -14,6 +14,7 @@ import { closed, hasReason, type NotAttemptedError, unauthenticated, unavailable
 import type * as pb from "./messages.js";
 import { Pipeline } from "./pipeline.js";
 import { describeAny, type FirstDescription } from "./seeds.js";
+import { Shares } from "./shares.js";
 import { monotonic, Notifier } from "./waiting.js";
 
 const SEEDS_PERIOD = 1000;
@@ -31,6 +32,7 @@ export interface Node {
 export class Router {
   map: ClusterMap;
   readonly clock = new IdClock();
+  readonly shares = new Shares();
   readonly nodes = new Map<number, Node>();
   /** Tells a call that waits to look again. */
   readonly changed = new Notifier();
@@ -204,6 +206,7 @@ export class Router {
       sender.refreshingSince = this.#lastFailure = undefined;
       this.#applyDescription(response.description, askedAt);
     }
+    if (response.leaderUpdates) this.shares.learn(response.leaderUpdates);
     for (const { partition: group = CONTROL, leader, term } of response.leaderUpdates?.leaders ?? []) {
       if (!leader || term <= (this.#terms.get(group) ?? 0n)) continue;
       this.#leaders.set(group, leader);

@@ -17,6 +17,7 @@ from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, 
 from ._pipeline import Attempt, Pipeline
 from ._repeats import RepeatPacer
 from ._router import Router, group_of
+from ._shares import REPEAT_PAUSE, WHOLE_SHARE, draw_ticket, overloaded
 from ._values import RequestId, to_seconds
 from ._waiting import RetryBudget, backoff
 from .v1.batch_pb2 import Unit
@@ -85,6 +86,8 @@ class _Call:
         # Each copy of a call that repeats one which has just failed needs a turn.
         self.is_repeat = caller.repeats.recognize(self.began, request)
         self.last_sent = self.began
+        # Where the last copy was routed. The ticket is 0 until a share limits the call.
+        self.home, self.ticket = CONTROL, 0
 
     async def run(self) -> CallResponse:
         repeats = self.caller.repeats
@@ -119,6 +122,18 @@ class _Call:
                     raise
                 self.route(await self._latest_map())
                 continue
+            self.home = group
+            if (share := self._share(now)) < WHOLE_SHARE:
+                if self.unknown:
+                    self.ticket = 1
+                elif not self.ticket:
+                    self.ticket = draw_ticket(self.request)
+                    if self.is_repeat:
+                        self.last_refusal = overloaded()
+                        await asyncio.sleep(min(REPEAT_PAUSE, self.deadline - now))
+                        continue
+                if self.ticket > share:
+                    raise overloaded()
             node = router.find_leader(group)
             if node is None or node.pipeline is None:
                 if node is None:
@@ -141,6 +156,9 @@ class _Call:
                 result = failure
             await self._prepare_retry(result)
 
+    def _share(self, now: float) -> int:
+        return self.router.shares.of(now, self.router.map, self.home, self.request)
+
     async def _send(self, pipeline: Pipeline, group: int, now: float) -> CallResponse | Reason | NotAttemptedError:
         timeout_ms = max(int(min(self.deadline - now, 60) * 900), 1)
         if self.kind in ("group", "alter_cluster"):
@@ -154,7 +172,7 @@ class _Call:
         if pipeline.is_full():
             return NotAttemptedError(Reason.BUSY, "the connection is stalled", retryable=True)
         attempt = Attempt(group, now + self.hold, self.deadline, self.router.loop.create_future())
-        correlation_id = pipeline.send(attempt, now, timeout_ms, body)
+        correlation_id = pipeline.send(attempt, now, timeout_ms, body, self.ticket)
         self.router.has_work.notify()
         try:
             return await attempt.result
@@ -196,6 +214,9 @@ class _Call:
         elif not failure.retryable:
             await self._check_name(failure)
             is_free = False
+        elif failure.reason is Reason.BUSY and not self.unknown and self._share(monotonic()) < WHOLE_SHARE:
+            # A retry would only take the place of a new call.
+            raise failure
         elif not (is_free := failure.reason is Reason.NOT_LEADER):
             self.last_refusal, pause = failure, failure.retry_after
         # Following a leader change adds no load to an overloaded node, and nor does a stale map.

@@ -36,6 +36,7 @@ class ClusterMap:
         self.cluster = message.cluster
         self.version = message.version
         self.partitions = max(message.settings.partitions, 1)
+        self.raft_groups = message.settings.raft_groups or self.partitions
         self.addresses = {it.node: it.address for it in message.members if it.state != cluster_pb2.NODE_STATE_RETIRED}
         self.placements = {group: tuple(it.replicas) for group, it in enumerate(message.partitions)}
         self.placements[CONTROL] = tuple(message.control.replicas)

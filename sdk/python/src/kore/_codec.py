@@ -27,13 +27,14 @@ def frame(message: bytes) -> bytes:
     return len(message).to_bytes(4) + message
 
 
-def call_frame(correlation_id: int, timeout_ms: int, body: bytes) -> bytes:
+def call_frame(correlation_id: int, timeout_ms: int, body: bytes, ticket: int = 0) -> bytes:
     """`body` is a `Call` with only its request. Protobuf merges it with the fields before it."""
     head = Call()
     head.correlation_id = correlation_id
     options = head.options
     options.timeout_ms = timeout_ms
     options.direct = True
+    options.ticket = ticket
     return frame(head.SerializeToString() + body)
 
 

@@ -47,8 +47,8 @@ class Pipeline:
         self._learn = learn
         self._loop = asyncio.get_running_loop()
         self._last_id = 0
-        # Each is a call's body, its correlation ID and the end of its timeout, or a whole frame and zeros.
-        self._unsent: deque[tuple[bytes, int, float]] = deque()
+        # Each is a call's body, its correlation ID, the end of its timeout and its ticket, or a whole frame and zeros.
+        self._unsent: deque[tuple[bytes, int, float, int]] = deque()
         self._unsent_bytes = 0
         # When the first call since the node last sent anything was made. It outlives that call, so that
         # calls with short timeouts still show a silence.
@@ -59,31 +59,31 @@ class Pipeline:
     def is_full(self) -> bool:
         return self._unsent_bytes > _UNSENT_BYTES_MAX
 
-    def send(self, attempt: Attempt, now: float, timeout_ms: int, body: bytes) -> int:
+    def send(self, attempt: Attempt, now: float, timeout_ms: int, body: bytes, ticket: int) -> int:
         if attempt.due == now and self._due_since <= self.connection.last_heard:
             self._due_since = now
         self._last_id += 1
-        self.write(body, self._last_id, now + timeout_ms / 1000)
+        self.write(body, self._last_id, now + timeout_ms / 1000, ticket)
         self.in_flight[self._last_id] = attempt
         return self._last_id
 
-    def write(self, data: bytes, correlation_id: int = 0, ends: float = 0) -> None:
+    def write(self, data: bytes, correlation_id: int = 0, ends: float = 0, ticket: int = 0) -> None:
         """All the calls of one turn of the event loop share a system call."""
         if not self._unsent:
             self._loop.call_soon(self._flush)
-        self._unsent.append((data, correlation_id, ends))
+        self._unsent.append((data, correlation_id, ends, ticket))
         self._unsent_bytes += len(data)
 
     def _flush(self) -> None:
         while self._unsent and self.connection.is_writable and self.connection.failure is None:
             frames, size, now = [], 0, monotonic()
             while self._unsent and size < _WRITE_BYTES:
-                data, correlation_id, ends = self._unsent.popleft()
+                data, correlation_id, ends, ticket = self._unsent.popleft()
                 size += len(data)
                 if not correlation_id:
                     frames.append(data)
                 elif ends > now:
-                    frames.append(call_frame(correlation_id, max(int((ends - now) * 1000), 1), data))
+                    frames.append(call_frame(correlation_id, max(int((ends - now) * 1000), 1), data, ticket))
             self._unsent_bytes -= size
             self.connection.transport.write(b"".join(frames))
 

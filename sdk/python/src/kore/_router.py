@@ -20,6 +20,7 @@ from ._connection import DIAL_ERRORS, Connection, destination, dial
 from ._errors import KoreError, NotAttemptedError, Reason, check_process, unavailable
 from ._pipeline import Pipeline, describe_frame
 from ._seeds import describe_any
+from ._shares import Shares
 from ._waiting import Signal
 from .v1.call_pb2 import CallResponse
 from .v1.cluster_pb2 import ClusterDescription, Leadership
@@ -51,6 +52,7 @@ class Router:
         self.loop = asyncio.get_running_loop()
         self.pid = os.getpid()
         self.clock = IdClock()
+        self.shares = Shares()
         self.nodes: dict[int, Node] = {}
         self.changed = Signal()
         """Tells a call that waits to look again."""
@@ -221,6 +223,7 @@ class Router:
         if response.HasField("description"):
             asked_at, sender.refreshing_since, self._last_failure = sender.refreshing_since, None, None
             self._apply_description(response.description, asked_at or 0)
+        self.shares.learn(response.leader_updates)
         for update in response.leader_updates.leaders:
             group = group_of(update)
             if update.leader and update.term > self._terms.get(group, 0):

@@ -17,6 +17,7 @@ mod relay;
 mod relayed;
 mod resets;
 mod scripted;
+mod shares;
 mod short_ids;
 mod slow_node;
 mod stale_tail;
@@ -102,6 +103,7 @@ impl Args {
             return Ok(());
         }
         resets::run(&self.libraries).await?;
+        shares::run(&self.libraries).await?;
         if self.scripted {
             return Ok(());
         }

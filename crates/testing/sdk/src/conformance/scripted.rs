@@ -1,5 +1,5 @@
 //! Plays a cluster's nodes on loopback, for cases that need many nodes or exact answers. Every get finds
-//! nothing, and every batch commits.
+//! nothing, and every batch commits, unless the case has other answers.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -8,10 +8,13 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{SinkExt, StreamExt};
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
-use kore_model::{NodeId, PartitionId, Request, Response};
+use kore_model::{
+    NodeId, PartitionId, RaftGroupId, Receipt, Request, Response, Share, Ticket, WriteResult,
+};
 use kore_sdk_tests::messages::Key;
 use kore_wire::{CallResponse, ClusterDescription, PipelineRequest, framed, pb};
 use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -26,6 +29,12 @@ pub struct ScriptedCluster {
     /// While this is set, every connection is closed at once.
     pub is_resetting: watch::Sender<bool>,
     pub dials: Mutex<Vec<(Instant, NodeId)>>,
+    /// These go ahead of every response.
+    pub shares: Mutex<Vec<(RaftGroupId, Share)>>,
+    /// The responses to the next calls. The last stays.
+    pub answers: Mutex<Vec<Response>>,
+    /// The ticket of each get and batch that has come.
+    pub tickets: Mutex<Vec<Option<Ticket>>>,
 }
 
 /// Runs the case for each library, on a cluster of its own.
@@ -62,7 +71,14 @@ impl ScriptedCluster {
         let settings =
             ClusterSettings { partitions, raft_groups, nodes: NODES, ..ClusterSettings::default() };
         let map = ClusterMap::bootstrap(ClusterId(1), settings, members).into();
-        let cluster = Arc::new(Self { map, is_resetting: <_>::default(), dials: <_>::default() });
+        let cluster = Arc::new(Self {
+            map,
+            is_resetting: <_>::default(),
+            dials: <_>::default(),
+            shares: <_>::default(),
+            answers: <_>::default(),
+            tickets: <_>::default(),
+        });
         for (listener, node) in listeners.into_iter().zip((1..).map(NodeId)) {
             let cluster = cluster.clone();
             tokio::spawn(async move {
@@ -89,6 +105,18 @@ impl ScriptedCluster {
         };
         let keys = (0_u64..).map(|it| it.to_string()).filter(is_there);
         keys.map(|key| Key { table: "orders".into(), key, routing_key: None })
+    }
+
+    fn answer(&self, request: &Request) -> Response {
+        match (&mut *self.answers.lock(), request) {
+            (answers, _) if answers.len() > 1 => answers.remove(0),
+            (answers, _) if answers.len() == 1 => answers[0].clone(),
+            (_, Request::Batch(batch)) => {
+                let writes = vec![WriteResult::Version(kore_model::Version(1)); batch.writes.len()];
+                Response::Final(Ok(Receipt { writes, ..Receipt::default() }))
+            }
+            _ => Response::Row(None),
+        }
     }
 
     fn describe(&self, node: NodeId) -> pb::ClusterDescription {
@@ -131,10 +159,10 @@ impl ScriptedCluster {
                         .await?;
                 }
                 PipelineRequest::Call(call) => {
-                    let response = match call.request {
-                        Request::Get(_) => Response::Row(None),
-                        _ => Response::Final(Ok(<_>::default())),
-                    };
+                    self.tickets.lock().push(call.options.ticket);
+                    let (response, mut shares) = (self.answer(&call.request), Vec::new());
+                    framed::put_shares(self.shares.lock().clone(), &mut shares);
+                    responses.get_mut().write_all(&shares).await?;
                     let correlation_id = call.correlation_id;
                     let response = CallResponse { correlation_id, generated_id: None, response };
                     responses.send(response.into()).await?;

@@ -181,12 +181,16 @@ class ClusterDescription(_message.Message):
     def __init__(self, cluster: _Optional[int] = ..., node: _Optional[int] = ..., map: _Optional[_Union[ClusterMap, _Mapping]] = ..., leaders: _Optional[_Iterable[_Union[Leadership, _Mapping]]] = ..., time_ms: _Optional[int] = ...) -> None: ...
 
 class LeaderUpdates(_message.Message):
-    __slots__ = ("leaders", "hot_partitions")
+    __slots__ = ("leaders", "hot_partitions", "overloaded_groups", "shares")
     LEADERS_FIELD_NUMBER: _ClassVar[int]
     HOT_PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+    OVERLOADED_GROUPS_FIELD_NUMBER: _ClassVar[int]
+    SHARES_FIELD_NUMBER: _ClassVar[int]
     leaders: _containers.RepeatedCompositeFieldContainer[Leadership]
     hot_partitions: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, leaders: _Optional[_Iterable[_Union[Leadership, _Mapping]]] = ..., hot_partitions: _Optional[_Iterable[int]] = ...) -> None: ...
+    overloaded_groups: _containers.RepeatedScalarFieldContainer[int]
+    shares: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, leaders: _Optional[_Iterable[_Union[Leadership, _Mapping]]] = ..., hot_partitions: _Optional[_Iterable[int]] = ..., overloaded_groups: _Optional[_Iterable[int]] = ..., shares: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Leadership(_message.Message):
     __slots__ = ("partition", "leader", "term", "is_repeat")

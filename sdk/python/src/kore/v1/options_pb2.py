@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15kore/v1/options.proto\x12\x07kore.v1\"|\n\x0b\x43\x61llOptions\x12\x12\n\ntimeout_ms\x18\x01 \x01(\r\x12\x0e\n\x06\x64irect\x18\x02 \x01(\x08\x12\x18\n\x0b\x63oordinator\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x13\n\x0bunconfirmed\x18\x04 \x01(\x08\x42\x0e\n\x0c_coordinatorJ\x04\x08\x05\x10\x06J\x04\x08\x06\x10\x07\x42\x43\n\x11\x64\x65v.kore.proto.v1B\x0cOptionsProtoP\x01Z\x1e\x65xample.com/kore/sdk/go/korepbb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15kore/v1/options.proto\x12\x07kore.v1\"\x8c\x01\n\x0b\x43\x61llOptions\x12\x12\n\ntimeout_ms\x18\x01 \x01(\r\x12\x0e\n\x06\x64irect\x18\x02 \x01(\x08\x12\x18\n\x0b\x63oordinator\x18\x03 \x01(\rH\x00\x88\x01\x01\x12\x13\n\x0bunconfirmed\x18\x04 \x01(\x08\x12\x0e\n\x06ticket\x18\x07 \x01(\rB\x0e\n\x0c_coordinatorJ\x04\x08\x05\x10\x06J\x04\x08\x06\x10\x07\x42\x43\n\x11\x64\x65v.kore.proto.v1B\x0cOptionsProtoP\x01Z\x1e\x65xample.com/kore/sdk/go/korepbb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,6 +32,6 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'kore.v1.options_pb2', _glob
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\021dev.kore.proto.v1B\014OptionsProtoP\001Z\036example.com/kore/sdk/go/korepb'
-  _globals['_CALLOPTIONS']._serialized_start=34
-  _globals['_CALLOPTIONS']._serialized_end=158
+  _globals['_CALLOPTIONS']._serialized_start=35
+  _globals['_CALLOPTIONS']._serialized_end=175
 # @@protoc_insertion_point(module_scope)

@@ -78,6 +78,12 @@ abstract class Call<T> {
   private boolean hasTurn;
   private long lastSent;
 
+  /** Where the last copy was routed. */
+  private int home;
+
+  /** It is 0 until a share limits the call. */
+  private int ticket;
+
   Call(Router router) {
     this.router = router;
   }
@@ -202,9 +208,14 @@ abstract class Call<T> {
       onInvalid(refusal, true);
       return;
     }
+    home = group;
+    if (!passesShare(now)) {
+      return;
+    }
     var options =
         CallOptions.newBuilder()
             .setDirect(true)
+            .setTicket(ticket)
             .setTimeoutMs(
                 (int)
                     Math.min(
@@ -244,6 +255,30 @@ abstract class Call<T> {
     } else {
       onRefusal(NotAttemptedException.passing(refused, ""));
     }
+  }
+
+  /** If this returns false, the call has ended or will go on later. */
+  private boolean passesShare(long now) {
+    int share = router.shares.of(now, router.map, home, this);
+    if (share >= Shares.WHOLE) {
+      return true;
+    }
+    if (unknown != null) {
+      ticket = 1;
+    } else if (ticket == 0) {
+      ticket = Shares.drawTicket(this);
+      if (isRepeat) {
+        lastRefusal = Shares.overloaded();
+        router.after(Math.min(Shares.REPEAT_PAUSE, deadline - now), this::attempt);
+        return false;
+      }
+    }
+    if (ticket <= share) {
+      return true;
+    }
+    lastRefusal = Shares.overloaded();
+    giveUp();
+    return false;
   }
 
   private void onTurn(boolean isGranted) {
@@ -322,6 +357,12 @@ abstract class Call<T> {
       onInvalid(refusal, false);
     } else if (refusal.reason() == Reason.NOT_LEADER) {
       retry(true, 0);
+    } else if (refusal.reason() == Reason.BUSY
+        && unknown == null
+        && router.shares.of(Time.now(), router.map, home, this) < Shares.WHOLE) {
+      // A retry would only take the place of a new call.
+      lastRefusal = refusal;
+      giveUp();
     } else {
       lastRefusal = refusal;
       retry(false, Time.nanos(refusal.retryAfter()));

@@ -21,6 +21,7 @@ final class ClusterMap {
 
   final dev.kore.proto.v1.ClusterMap message;
   final int partitions;
+  final int raftGroups;
 
   /** The members that are not retired. */
   final Map<Integer, String> addresses = new HashMap<>();
@@ -31,6 +32,8 @@ final class ClusterMap {
   ClusterMap(dev.kore.proto.v1.ClusterMap message) {
     this.message = message;
     partitions = Math.max(message.getSettings().getPartitions(), 1);
+    int groups = message.getSettings().getRaftGroups();
+    raftGroups = groups > 0 ? groups : partitions;
     for (var member : message.getMembersList()) {
       if (member.getState() != NodeState.NODE_STATE_RETIRED) {
         addresses.put(member.getNode(), member.getAddress());

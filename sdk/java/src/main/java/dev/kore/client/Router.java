@@ -48,6 +48,7 @@ final class Router {
   final Monitor monitor = new Monitor(this);
   final ClusterClock clock = new ClusterClock();
   final HotHomes hotHomes = new HotHomes();
+  final Shares shares = new Shares();
   final RetryBudget budget = new RetryBudget();
   final RepeatPacer repeats = new RepeatPacer(this);
   final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
@@ -358,6 +359,7 @@ final class Router {
 
   private void apply(LeaderUpdates updates) {
     hotHomes.learn(updates.getHotPartitionsList());
+    shares.learn(updates);
     for (Leadership it : updates.getLeadersList()) {
       Route known = route(groupOf(it));
       if (known != null && it.hasLeader() && it.getTerm() > known.term) {

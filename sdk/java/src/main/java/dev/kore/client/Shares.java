@@ -1,0 +1,85 @@
+package dev.kore.client;
+
+import dev.kore.proto.v1.CallOptions;
+import dev.kore.proto.v1.LeaderUpdates;
+import dev.kore.proto.v1.NotAttempted;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The share of its calls that each overloaded Raft group takes, as the highest ticket to pass. */
+final class Shares {
+  static final int WHOLE = 1000;
+
+  /** Under overload a repeat waits this long first, so its caller cannot spin. */
+  static final long REPEAT_PAUSE = 250 * Time.MS;
+
+  private static final long LIFETIME = 500 * Time.MS;
+
+  /** A batch is so many times as likely to pass as a get, which would otherwise be wasted. */
+  private static final int BATCH_ODDS = 3;
+
+  private record Share(int highest, long until) {}
+
+  private final Map<Integer, Share> byGroup = new ConcurrentHashMap<>();
+
+  /** When the last of them lapses. */
+  private volatile long until = Long.MIN_VALUE;
+
+  static int drawTicket(Call<?> call) {
+    int odds = call instanceof BatchCall ? BATCH_ODDS : 1;
+    return 1 + ThreadLocalRandom.current().nextInt(WHOLE / odds);
+  }
+
+  static NotAttemptedException overloaded() {
+    var busy = NotAttempted.Busy.newBuilder().setRetryAfterMs(100);
+    return NotAttemptedException.from(NotAttempted.newBuilder().setBusy(busy).build());
+  }
+
+  void learn(LeaderUpdates updates) {
+    int count = Math.min(updates.getOverloadedGroupsCount(), updates.getSharesCount());
+    for (int i = 0; i < count; i++) {
+      until = Time.now() + LIFETIME;
+      var share = new Share(Math.max(updates.getShares(i), 1), until);
+      byGroup.put(updates.getOverloadedGroups(i), share);
+    }
+  }
+
+  /**
+   * Returns the lowest share among the groups of the call's home and keys. Only gets and batches
+   * are limited, and none that commits offsets or names a built-in table.
+   */
+  int of(long now, ClusterMap map, int home, Call<?> call) {
+    if (now >= until) {
+      return WHOLE;
+    }
+    var request = call.request(CallOptions.getDefaultInstance());
+    var batch = request.getBatch();
+    var keys = new ArrayList<>(batch.getReadsList());
+    if (request.hasGet()) {
+      keys.add(request.getGet());
+    } else if (!request.hasBatch() || batch.getOffsetCommitsCount() > 0) {
+      return WHOLE;
+    }
+    batch.getWritesList().forEach(it -> keys.add(it.getKey()));
+    for (var condition : batch.getConditionsList()) {
+      if (condition.hasKey()) {
+        keys.add(condition.getKey().getKey());
+      }
+    }
+    int lowest = ofPartition(now, map, home);
+    for (var key : keys) {
+      if (key.getTable().startsWith("$")) {
+        return WHOLE;
+      }
+      lowest = Math.min(lowest, ofPartition(now, map, map.groupOf(key)));
+    }
+    return lowest;
+  }
+
+  private int ofPartition(long now, ClusterMap map, int partition) {
+    Share known = byGroup.get(partition % map.raftGroups);
+    return known != null && now < known.until ? known.highest : WHOLE;
+  }
+}
