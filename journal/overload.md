@@ -3,6 +3,8 @@
 **Decision.** Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which
 sheds load, as clients do too. While votes are late, a leader also [limits its batches in flight](#a-window-for-late-votes).
 
+[The gate](overload-gate.md) has since replaced the shedding, in shards and in clients, and the window's target of 20 ms.
+
 ## The problem
 
 Every queue had a bound, retries had a budget, and copies of a batch joined each other. It still

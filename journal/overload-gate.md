@@ -1,0 +1,72 @@
+# One gate for overload
+
+**Each shard finds the share of requests that keeps its standing queue near 10 ms. A request draws one ticket, and passes if that is within the share of every Raft group that it needs. Clients draw the ticket themselves if they know the shares, and nodes draw it for the others.**
+
+## The problem
+
+[The old limiters](overload.md) kept a cluster alive, and little more. A shard refused almost nothing for three seconds, and then its whole backlog at once, so commits had a p99 of 2 to 3 s.
+Each client guessed a rate from its own failures, which takes too long when 2,500 clients each see a few. Only the Rust library did even that. A refusal costs a node as much kernel time as an answer, and it fell on the thread that had none.
+
+An experiment admitted the share of gets that kept a shard's iterations under 1.5 ms of CPU, and told clients that share. It took the p99 to 0.1 s. But its threshold suited one machine, it shed no batches,
+and clients applied the worst share of any node to all their calls.
+
+## The design
+
+| question | answer | why |
+|---|---|---|
+| What is the signal? | The least backlog in 50 ms, divided by the work done in that time. The backlog is the admission queue, and an iteration's messages beyond 1,024. | It is a time, made of counts. It does not depend on a core's speed or on how a thread sleeps. A hot home has few requests of its own, and its backlog is in messages. |
+| When is it overload? | When the outstanding work still sets new highs after 0.5 s, or a wait of 100 ms has stood for 3 s. A slow disk's time counts for a third. | A burst, a stall or a failover leaves a backlog that is large but drains. Callers that wait for their answers leave one that is flat. |
+| What is limited? | The groups whose requests have waited, or all that the shard leads if its thread is behind. | A node's other shards, and other nodes, may have room. |
+| Who knows the shares? | The shard tells the leaders that send it batches. Every node tells its clients all that it knows, ten times a second. | With remote coordinators, a hot home never sees its clients. |
+| What of a client that ignores them? | The node draws its ticket. A ticket that comes with the call is used as it is. | Both kinds have the same chance, and a stale share costs only a refusal. |
+| Gets or batches first? | A batch draws from the lowest third of the tickets. | Up to three times the capacity, gets alone limit the main job, and none is wasted. A load of only batches is still limited. |
+| And Kafka? | A producer gets a `throttle_time_ms`, and its next request is held for that long. | A refusal would make an idempotent producer send all later record batches again. |
+
+While the gate is closed, the queue also refuses gets that have waited 30 ms, and batches that have waited 60. That clears the backlog of the first half second, and bounds the wait while the share settles.
+
+The gate replaced the shard's three seconds of grace and its two memories of congestion, the Rust client's shedder, and the vote window's second target.
+The [vote window](overload.md#a-window-for-late-votes) itself stays. It turns a queue in a network or at a participant into one that the gate can see. Every bound in bytes stays too.
+
+## What was measured
+
+Each of three nodes had one core, with one shard and 12 groups, and the generator had three. There were 600 clients, one consumer group, no preload, and data in memory. The build had no LTO, and was from before
+the [lean commit path](lean-commit.md). The host's other 26 cores had a load of 100 to 170, and the cluster's capacity drifted between 20,000 and 30,000 a second with that, even within a run.
+So these single runs show the shape, and cannot tell 85% of capacity from 95%. Latencies are the p99 of commits in each second after the first, in ms.
+
+| build | offered | thousand commits a second | p99 |
+|---|--:|--:|--:|
+| no gate | 24,000 | 20 | the median of all updates was 125, and consumers' p99 1,287 |
+| the first gate | 40,000 | 24 to 27 | 188 to 426 |
+| the vote window aims at 75 ms | 45,000 | 22 to 26 | 213 to 254 |
+| … and 48 starts in an iteration | 45,000 | 16 to 24 | 111 to 459 |
+| … and 24 | 45,000 | 15 to 23 | 119 to 1,180 |
+| … 128 starts, and an iteration's length counts as waiting | 45,000 | 22 to 24 | 156 to 492 |
+| … gentler gains, with `--hot-share 100` | 45,000 | 22 to 33 | 205 to 393 |
+| … the same, with the hot leader killed | 45,000 | 15 to 21 after it | 623 in that second, and then 172 to 238 |
+| an earlier start, and gentler still | 33,000 | 22 to 31 | 115 to 279 |
+| the same | 50,000 | 17 to 26 | 221 to 295 |
+| the same, in fourfold bursts | 10,000 | 13, with no refusal | 66 to 172 |
+
+After the load fell from 50,000 to 10,000, one update in twenty was refused in the second second, and none in the third. The p99 was then 28 to 70 ms, and this rig gives 19 to 53 at that rate with no overload.
+
+## Wrong guesses
+
+- **The vote window fought the gate.** Once it applied, it aimed at votes of 20 ms, and a full iteration alone took 7. So it shrank until the shard started a fifth of what it could, and the gate followed it down.
+- **A shard's backlog need not grow under overload.** Once one node refused gets, another's queue stood flat at 100 to 200 ms, and its gate closed a second late. So a peer's share now ends the grace of a shard that has a long queue.
+- **Shorter iterations did not pay.** They nearly halved the p99 at best, and cost about a tenth of the commits.
+- **A share that rises ever faster overshoots.** Gets that pass bring their batches 100 ms later. So the share speeds up only after 0.7 s without a queue, and is not cut while the wait falls fast. The last rule was tested only against a model.
+
+## Options that were not built
+
+| option | |
+|---|---|
+| The latency of answers as the signal | It sees every queue, but also a slow disk or network, so it needs a baseline. With a wrong baseline the share would stay at its floor. A local queue always empties. |
+| One share for each node | One hot shard would limit the node's fifteen others. |
+| A batch inherits its get's ticket | Five libraries would have to remember keys. The factor of three does as much. |
+
+## What is left
+
+- **`--impatient` was not shown.** Its callers repeat each refused update for 5 s, ten times a second. At twice the capacity that saturated the generator, which then ran 2.5 s late.
+- **A disk that is the limit** shows only once its writes wait 200 ms, or its votes 75. Commits' p99 will then be well over 250 ms. That is argued, and not measured.
+- **The second of a failover** misses 250 ms, because clients spread their backlog over 400.
+- The shares of coupled shards rise and fall together, by about a quarter, once a second. Shards then idle for a part of each cycle.
