@@ -1,6 +1,8 @@
 //! A client sends an overloaded group only the share of calls that it takes.
 
-use kore_model::{OffsetCommit, Share, Ticket};
+use kore_model::{
+    Generation, Offset, OffsetCommit, PartitionCommit, Share, StreamPartition, Ticket,
+};
 
 use super::*;
 
@@ -52,7 +54,12 @@ fn offset_commits_and_built_in_tables_are_never_shed() {
         group: "ledger".into(),
         member: "one".into(),
         stream: "payments".into(),
-        partitions: Vec::new(),
+        partitions: vec![PartitionCommit {
+            partition: StreamPartition(0),
+            generation: Generation(1),
+            expected: None,
+            offset: Offset(1),
+        }],
     };
     let with_offsets = |key| {
         Request::Batch(Batch {
