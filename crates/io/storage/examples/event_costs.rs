@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Event, EventLogId, Offset, PartitionId, Retention, StreamId, Timestamp};
+use kore_model::{
+    Event, EventLogId, EventsChange, Offset, PartitionId, Retention, StreamId, Timestamp,
+};
 use kore_storage::{EventStore, EventStoreConfig, RealDisk};
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -61,11 +63,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let event = Event::new(format!("merchant-{merchant}"), value);
             published.entry(merchant * 197 % PARTITIONS).or_default().push(event);
         }
+        let changes = Vec::from_iter(published.into_iter().map(|(nth, events)| {
+            let (partition, first, time) = (PartitionId(nth as u32), ends[nth], Timestamp(now));
+            ends[nth].0 += events.len() as u64;
+            EventsChange::Publish { stream: STREAM, partition, first, time, events }
+        }));
+        // Each of six shards has a part of them.
         timed(append, || {
-            published.iter().try_for_each(|(&nth, events)| {
-                let first = ends[nth];
-                ends[nth].0 += events.len() as u64;
-                store.append(STREAM, PartitionId(nth as u32), first, Timestamp(now), events)
+            changes.chunks(changes.len().div_ceil(6)).try_for_each(|changes| {
+                store.prefetch_for(changes.iter());
+                changes.iter().try_for_each(|change| store.apply(change, || Timestamp(now)))
             })
         })?;
         // The node leads a third of the partitions, and wakes their readers every 12 ms.

@@ -176,6 +176,10 @@ impl WorkerDriver {
 
     fn carry_out_effects(&mut self, out: &mut OutputBuffers) {
         let mut effects = std::mem::take(&mut self.effects);
+        self.node.events.prefetch_for(effects.iter().filter_map(|effect| match effect {
+            Effect::Events(change) => Some(change),
+            _ => None,
+        }));
         effects.drain(..).for_each(|effect| self.carry_out(effect, out));
         self.effects = effects;
     }

@@ -10,7 +10,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kore_model::{PartitionId, StreamId};
+use kore_model::{PartitionId, StreamId, prefetch};
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 
@@ -21,6 +21,8 @@ type Logs = BTreeMap<PartitionLogId, Arc<PartitionLog>>;
 
 /// Enough that each partition of a stream usually has one to itself.
 const BUCKETS: u32 = 1024;
+/// How much an append touches of a log's allocation: the `Arc`'s two counts, and the start of the tail.
+const APPENDED_WORDS: usize = 16;
 
 /// The partition logs.
 #[derive(Debug)]
@@ -61,9 +63,22 @@ impl LogTable {
     }
 
     pub fn get(&self, id: PartitionLogId) -> Option<Arc<PartitionLog>> {
-        let bucket = self.bucket(id).read();
-        let nth = bucket.binary_search_by_key(&id, |it| it.0).ok()?;
-        Some(bucket[nth].1.clone())
+        self.with(id, Arc::clone)
+    }
+
+    /// Begins to load what appends to these logs will touch: the bucket, the log, and the room in its
+    /// tail. Each is found through the one before, so all the logs take each step together.
+    pub fn prefetch(&self, ids: &[PartitionLogId]) {
+        ids.iter().for_each(|&id| prefetch(std::slice::from_ref(self.bucket(id))));
+        for &id in ids {
+            self.with(id, |log| {
+                let counts = Arc::as_ptr(log).cast::<usize>().wrapping_sub(2);
+                prefetch(std::ptr::slice_from_raw_parts(counts, APPENDED_WORDS));
+            });
+        }
+        for &id in ids {
+            self.with(id, |log| log.tail.try_lock().map(|mut tail| tail.prefetch_room()));
+        }
     }
 
     /// Returns the log that the table then has under this one's ID.
@@ -121,6 +136,11 @@ impl LogTable {
                 }
             }
         }
+    }
+
+    fn with<T>(&self, id: PartitionLogId, read: impl FnOnce(&Arc<PartitionLog>) -> T) -> Option<T> {
+        let bucket = self.bucket(id).read();
+        bucket.binary_search_by_key(&id, |it| it.0).ok().map(|nth| read(&bucket[nth].1))
     }
 
     fn bucket(&self, id: PartitionLogId) -> &RwLock<SmallVec<[Entry; 3]>> {

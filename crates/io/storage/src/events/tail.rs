@@ -24,7 +24,8 @@ use super::streams::CountedBytes;
 /// A new block's size is the tail's size divided by this, so a quiet log wastes little memory.
 const BLOCKS_PER_TAIL: usize = 4;
 pub const BLOCK_BYTES_MAX: usize = 32 << 10;
-const PREFETCHED_BYTES_MAX: usize = 1 << 10;
+/// About one small event. The CPU fetches ahead of a longer copy by itself.
+pub const PREFETCHED_BYTES: usize = 448;
 
 /// The memory that all tails take.
 #[derive(Debug, Default)]
@@ -71,9 +72,12 @@ impl MemoryTail {
     pub fn push(&mut self, first: Offset, time: Timestamp, events: &[Event]) {
         let len = kore_records::encoded_len(time, events);
         kore_records::encode(first, time, events, self.room_for(first, events.len() as u64, len));
-        // A block is new memory, which the next append would otherwise wait for.
+    }
+
+    /// Begins to load the memory that the next append will fill.
+    pub fn prefetch_room(&mut self) {
         let room = self.block.spare_capacity_mut();
-        kore_model::prefetch(&room[..room.len().min(len).min(PREFETCHED_BYTES_MAX)]);
+        kore_model::prefetch(&room[..room.len().min(PREFETCHED_BYTES)]);
     }
 
     /// A packed record batch gets a set of its own, so that a reader need not search for it.
