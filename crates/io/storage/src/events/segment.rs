@@ -282,12 +282,15 @@ impl EventSegment {
         Ok(closed)
     }
 
-    /// Frees the blocks that an open segment's file has after its last record batch.
-    pub fn cut_slack(&self, file: &dyn File) -> Result<()> {
-        let Some(open) = &self.open else { return Ok(()) };
+    /// Frees the blocks that an open segment's file has after its last record batch. Returns their size.
+    pub fn cut_slack(&self, file: &dyn File) -> Result<u64> {
+        let Some(open) = &self.open else { return Ok(0) };
         let end = open.index.0.last().map_or(BATCHES_AT, Extent::after);
         let end = end.next_multiple_of(PAGE_BYTES) as u64;
-        if file.size()? > end { file.shorten_gradually(end) } else { Ok(()) }
+        match file.size()?.saturating_sub(end) {
+            0 => Ok(0),
+            slack => file.shorten_gradually(end).map(|()| slack),
+        }
     }
 
     /// Closes the segment at an earlier `end`. The later record batches stay in the file, and are

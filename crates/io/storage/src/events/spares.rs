@@ -18,12 +18,14 @@ use super::file_name::{EventFileName, FileId, PartitionLogId};
 use super::partition_log::PartitionLog;
 use super::segment::EventSegment;
 use super::segment_list::SegmentList;
-use crate::error::{unless_damaged, unless_full};
+use crate::error::unless_damaged;
 use crate::{Error, File, Result};
 
 /// The spares hold no more than this many segments of the largest size, in no more than this many files.
 const SPARE_SEGMENTS_MAX: u64 = 8;
 const SPARE_FILES_MAX: usize = 256;
+/// One release visits at most this many files.
+const RELEASED_FILES_MAX: u64 = 64;
 /// A growing segment gets as much again as it has, up to this part of the largest size.
 const GROWTH_DIVISOR: u64 = 16;
 /// A segment with less than this part of the largest size gets nothing in advance, since a node may have
@@ -66,24 +68,40 @@ impl EventStore {
         self.directory.spare_room.lock().is_allowed = true;
     }
 
-    /// Stops that, and frees the room that spares and open segments hold.
-    pub fn release_spare_room(&self) -> Result<()> {
-        let SpareRoom { spares, with_slack, .. } =
-            std::mem::take(&mut *self.directory.spare_room.lock());
-        unless_full(self.directory.remove_gradually(spares.into_iter().map(|(name, _)| name)))?;
-        with_slack.into_iter().filter_map(|id| self.logs.get(id)).try_for_each(|it| it.cut_slack())
+    /// Stops that, and frees some of the room that spares and open segments hold: about a segment's worth,
+    /// since freeing is slow. Returns whether any may be left.
+    pub fn release_spare_room(&self) -> Result<bool> {
+        let (directory, largest) = (&self.directory, self.directory.config.segment_bytes);
+        let mut left = largest;
+        while left > 0 {
+            let mut room = directory.spare_room.lock();
+            room.is_allowed = false;
+            let freed = if let Some((name, bytes)) = room.spares.pop_front() {
+                drop(room);
+                directory.remove_gradually([name]).map(|()| bytes)?
+            } else if let Some(id) = room.with_slack.pop_first() {
+                drop(room);
+                self.logs.get(id).map_or(Ok(0), |log| log.cut_slack())?
+            } else {
+                return Ok(false);
+            };
+            left = left.saturating_sub(freed.max(largest.div_ceil(RELEASED_FILES_MAX)));
+        }
+        Ok(true)
     }
 }
 
 impl PartitionLog {
-    fn cut_slack(&self) -> Result<()> {
+    /// Returns how many bytes it freed.
+    fn cut_slack(&self) -> Result<u64> {
         let (_file_lock, _write_lock) = (self.file_lock.lock(), self.write_lock.lock());
         let open =
             Vec::from_iter(self.segment_list.lock().intact().filter(|it| !it.is_closed()).cloned());
-        open.iter().try_for_each(|segment| {
+        let cut = |segment: &Arc<EventSegment>| {
             let file = self.directory.disk.open(&segment.name().path());
-            unless_full(unless_damaged(file.and_then(|it| segment.cut_slack(&*it))).map(drop))
-        })
+            Ok(unless_damaged(file.and_then(|it| segment.cut_slack(&*it)))?.unwrap_or(0))
+        };
+        open.iter().map(cut).sum()
     }
 }
 

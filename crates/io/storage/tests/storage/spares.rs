@@ -86,7 +86,8 @@ fn no_power_cut_during_a_reuse_loses_an_event_or_brings_one_back() {
                 publish(&store, NEW, synced..end)?;
                 synced = end;
             }
-            store.release_spare_room()
+            while store.release_spare_room()? {}
+            Result::<()>::Ok(())
         };
         let is_done = work().is_ok();
         disk.crash(seed);
@@ -156,7 +157,8 @@ fn spares_are_bounded_and_all_room_in_advance_is_given_back() {
         (disk, store)
     });
     assert!((1..=8).contains(&spares(&disk).len()));
-    store.release_spare_room().unwrap();
+    assert!(store.release_spare_room().unwrap(), "one call does not keep its caller for long");
+    while store.release_spare_room().unwrap() {}
     // The two open segments end at a page boundary.
     assert!(spares(&disk).is_empty() && bytes_on(&disk) < bytes_on(&plain) + 2 * 4096);
     let reused = disk.files().into_iter().find(|(path, _)| path.ends_with(".310.open"));
