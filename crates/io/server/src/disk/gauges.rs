@@ -15,6 +15,7 @@ use kore_wire::ResourceUsage;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
+use super::event_flow::EventFlow;
 use super::maintenance::{FreeSpace, is_disk_full_or_halt, log_target};
 use super::rewrite_room::RewriteLedger;
 use crate::os::machine::{self, thread_cpu};
@@ -163,6 +164,7 @@ pub fn monitor_disk(
     let (mut is_large, mut room, mut log_limit) = (false, RewriteRoom::Ample, None);
     let (mut used, mut measured, mut pause) = (0, Instant::now(), Duration::ZERO);
     let (salt, mut last_busy) = (rand::random(), Instant::now());
+    let mut event_flow = EventFlow::new(Instant::now());
     repeat_reading(|| {
         let can_wait = pacing::is_idle() && room == RewriteRoom::Plentiful && measured > last_busy;
         if measured.elapsed() >= pause * if can_wait { IDLE_SLOWDOWN } else { 1 } {
@@ -197,9 +199,12 @@ pub fn monitor_disk(
         }
         if is_plentiful && last_busy.elapsed() < REUSE_WHILE_IDLE {
             node.checkpoints.reuse_files(salt);
-            node.events.reuse_files();
         } else {
             is_disk_full_or_halt(node.checkpoints.release_spare_room());
+        }
+        if event_flow.is_heavy(node.events.appended_bytes(), Instant::now()) && is_plentiful {
+            node.events.reuse_files();
+        } else {
             is_disk_full_or_halt(node.events.release_spare_room());
         }
     });

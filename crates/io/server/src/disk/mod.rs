@@ -3,6 +3,7 @@
 
 mod ballast;
 pub mod checkpointer;
+mod event_flow;
 pub mod flush_queue;
 pub mod flusher;
 pub mod gauges;

@@ -91,6 +91,11 @@ impl EventStore {
         self.usage.held.load(Relaxed)
     }
 
+    /// About the size of all the events that have been appended since the store was opened.
+    pub fn appended_bytes(&self) -> u64 {
+        self.usage.allocated.load(Relaxed)
+    }
+
     pub(super) fn stay_within_limit(&self) -> Result<()> {
         while self.is_over_limit() {
             self.directory.writes.lock().clear();

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use bytes::BytesMut;
 use kore_model::{Event, Offset, Timestamp};
@@ -32,6 +32,8 @@ pub const PREFETCHED_BYTES: usize = 448;
 pub struct TailMemory {
     pub held: AtomicUsize,
     pub unwritten: AtomicUsize,
+    /// All that they have ever allocated.
+    pub allocated: AtomicU64,
 }
 
 /// The record batches of one partition log that are in memory. What an append touches comes first.
@@ -204,6 +206,7 @@ impl MemoryTail {
         self.allocated_bytes += bytes;
         self.unwritten_bytes.set(self.unwritten_bytes.get() + bytes as u64);
         self.usage.held.fetch_add(bytes, Relaxed);
+        self.usage.allocated.fetch_add(bytes as u64, Relaxed);
         self.usage.unwritten.fetch_add(bytes, Relaxed);
     }
 
