@@ -91,6 +91,7 @@ Read these five first:
 | [bundles](bundles.md) | How does a large Kafka record batch go through the log? | As one compressed part, which only a reader unpacks. | Stands. |
 | [many-streams](many-streams.md) | How does a node with thousands of streams stay idle? | Periodic work visits changed streams at once, and the others in turn. | Stands. |
 | [event-costs](event-costs.md) | What does an event cost on its way to the disk? | The fullest logs are flushed first, syncs are shared, and deleted files are blanked and reused. | Stands. |
+| [events-written-once](events-written-once.md) | Should an event be written only to a log? | No. That saves a quarter of the bytes, but replays and retention pay far more. | Stands. |
 | [event-format](event-format.md) | How are events stored? | As Kafka's record batches, the same bytes on disk and on the wire. | Stands. `tails` replaced its buffers. |
 | [tiered-history](tiered-history.md) | How do old events move to an object store? | The partition's log lists objects that are named by their checksums. Each replica sees an object before it relies on it. | Stands. |
 | [history](history.md) | How do old events survive without a sync for each write? | Segments are synced with each checkpoint, and holes are filled by ordinary fetches from peers. | Stands. |
