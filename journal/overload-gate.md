@@ -47,26 +47,41 @@ So these single runs show the shape, and cannot tell 85% of capacity from 95%. L
 | the same | 50,000 | 17 to 26 | 221 to 295 |
 | the same, in fourfold bursts | 10,000 | 13, with no refusal | 66 to 172 |
 
-After the load fell from 50,000 to 10,000, one update in twenty was refused in the second second, and none in the third. The p99 was then 28 to 70 ms, and this rig gives 19 to 53 at that rate with no overload.
+The kept gains were then run on top of the lean commit path, which raises the capacity by itself. All runs were verified, and lasted 6 to 12 s.
+
+| build and load | offered | thousand commits a second | p99 |
+|---|--:|--:|--:|
+| no gate, and no lean path | 44,000 | 17 | consumers' p99 was 2,324 |
+| the gate | 34,000 | 22 to 30 | 139 to 442 |
+| the gate, two runs | 44,000 | 25 to 33; 24 to 30 | 147 to 311; 164 to 229 |
+| the gate, with a generator that ran up to 0.5 s late | 64,000 | 17 to 30 | 172 to 786 |
+| `--hot-share 100` | 44,000 | 28 to 34 | 164 to 295 |
+| the same, with a generator that ran up to 0.8 s late | 55,000 | 16 to 31 | 188 to 1,049 |
+| the hot leader is killed | 44,000 | 17 to 22 after it | 295 and 426 before, 786 in that second, and then 172 to 221 |
+| fourfold bursts | 12,000 | 16, with no refusal | 74 to 111 |
+
+On the earlier build, after the load fell from 50,000 to 10,000, one update in twenty was refused in the second second, and none in the third. The p99 was then 28 to 70 ms, and this rig gives 19 to 53 at that rate with no overload.
 
 ## Wrong guesses
 
 - **The vote window fought the gate.** Once it applied, it aimed at votes of 20 ms, and a full iteration alone took 7. So it shrank until the shard started a fifth of what it could, and the gate followed it down.
 - **A shard's backlog need not grow under overload.** Once one node refused gets, another's queue stood flat at 100 to 200 ms, and its gate closed a second late. So a peer's share now ends the grace of a shard that has a long queue.
 - **Shorter iterations did not pay.** They nearly halved the p99 at best, and cost about a tenth of the commits.
-- **A share that rises ever faster overshoots.** Gets that pass bring their batches 100 ms later. So the share speeds up only after 0.7 s without a queue, and is not cut while the wait falls fast. The last rule was tested only against a model.
+- **A share that rises ever faster overshoots.** Gets that pass bring their batches 100 ms later. So the share speeds up only after 0.7 s without a queue, and is not cut while the wait falls fast.
+- **A lower share does not empty every queue.** With 300 ms added to each sync, batches wait for the log however few they are. Offered 12,000, the cluster committed 1,500 a second, nearly all in the first, and the share could not have risen again. With no gate it committed 2,200.
+  So a wait within twice a slow disk's own now counts for nothing, and is not refused. That rule was tested only against a model.
 
 ## Options that were not built
 
 | option | |
 |---|---|
-| The latency of answers as the signal | It sees every queue, but also a slow disk or network, so it needs a baseline. With a wrong baseline the share would stay at its floor. A local queue always empties. |
+| The latency of answers as the signal | It sees every queue, but also a slow disk or network, so it needs a baseline. With a wrong baseline the share would stay at its floor. A local queue empties, with [one exception](#wrong-guesses). |
 | One share for each node | One hot shard would limit the node's fifteen others. |
 | A batch inherits its get's ticket | Five libraries would have to remember keys. The factor of three does as much. |
 
 ## What is left
 
-- **`--impatient` was not shown.** Its callers repeat each refused update for 5 s, ten times a second. At twice the capacity that saturated the generator, which then ran 2.5 s late.
+- **`--impatient` was not shown.** Its callers repeat each refused update for 5 s, ten times a second. Offered 42,000 and 45,000, that saturated the generator, which then ran 2 s late.
 - **A disk that is the limit** shows only once its writes wait 200 ms, or its votes 75. Commits' p99 will then be well over 250 ms. That is argued, and not measured.
 - **The second of a failover** misses 250 ms, because clients spread their backlog over 400.
 - The shares of coupled shards rise and fall together, by about a quarter, once a second. Shards then idle for a part of each cycle.

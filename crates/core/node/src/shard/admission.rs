@@ -158,8 +158,11 @@ impl AdmissionQueue {
     pub fn tick(&mut self, replicas: &ReplicaTable, cx: &mut Context) {
         assert_eq!(self.queues.is_empty(), self.bytes == 0, "the queued bytes are miscounted");
         let now = cx.now.instant;
-        if cx.state.wal.oldest_unsynced_wait(now) > SLOW_SYNC {
-            self.gate.note_slow_disk();
+        // A slow disk holds batches back for about as long as it takes, however few there are.
+        let disk_wait = cx.state.wal.oldest_unsynced_wait(now);
+        let excused = if disk_wait > SLOW_SYNC { 2 * disk_wait } else { Duration::ZERO };
+        if !excused.is_zero() {
+            self.gate.note_slow_disk(self.queues.values().all(|it| now - it[0].0 <= excused));
         }
         let in_flight = || replicas.iter().map(RaftGroupReplica::batches_in_flight).sum::<usize>();
         if self.gate.tick(now, || self.jobs + in_flight()) {
@@ -168,7 +171,8 @@ impl AdmissionQueue {
         let is_overloaded = self.gate.share().is_some();
         self.queues.retain(|key, queue| {
             queue.retain(|&(since, ref request)| {
-                let is_shed = is_overloaded && request.is_sheddable && now - since > key.wait_max();
+                let is_shed =
+                    is_overloaded && request.is_sheddable && now - since > key.wait_max() + excused;
                 let is_refused = is_shed || now >= request.deadline;
                 if is_refused {
                     rare!("a job was shed from the admission queue");

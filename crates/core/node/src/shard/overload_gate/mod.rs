@@ -9,7 +9,7 @@
 //!   wait while its peers are overloaded needs no more proof: their refusals may be what keeps it from growing.
 //! - Requests that wait for a disk, a network or a quorum are no backlog, unless they keep others from starting.
 //! - Once it has closed, the share follows the wait's distance from a target, and the wait's trend, as in
-//!   PIE (RFC 8033). A lower share always empties the queue, so no slowness elsewhere can hold the share down.
+//!   PIE (RFC 8033). Only a wait that a lower share would shorten counts, or it would hold the share down.
 
 use std::time::Duration;
 
@@ -70,6 +70,7 @@ struct Period {
     /// The least of each that any iteration had as its backlog.
     least: Option<(u64, u64)>,
     is_disk_slow: bool,
+    is_queue_excused: bool,
 }
 
 #[derive(Debug)]
@@ -121,8 +122,10 @@ impl OverloadGate {
         self.period.dropped += 1;
     }
 
-    pub fn note_slow_disk(&mut self) {
-        self.period.is_disk_slow = true;
+    /// `explains_queue` says that no request has waited much longer than the disk has. A lower share would not
+    /// shorten such a wait.
+    pub fn note_slow_disk(&mut self, explains_queue: bool) {
+        (self.period.is_disk_slow, self.period.is_queue_excused) = (true, explains_queue);
     }
 
     /// Notes the share of another shard, to which this one sends batches.
@@ -150,6 +153,7 @@ impl OverloadGate {
         // A thread that was held up has seen no more than in a usual period.
         let span = span.min(2 * PERIOD);
         let (queued, messages) = period.least.unwrap_or_default();
+        let queued = if period.is_queue_excused { 0 } else { queued };
         let wait = span.mul_f64(ratio(queued, period.started) + ratio(messages, period.messages));
         let last_wait = std::mem::replace(&mut self.last_wait, wait);
 

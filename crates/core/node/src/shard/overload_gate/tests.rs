@@ -78,12 +78,23 @@ fn fourfold_bursts_at_half_of_capacity_are_refused_nothing() {
 fn the_backlog_of_a_stalled_disk_is_left_to_drain() {
     let mut shard = Shard::default();
     for _ in 0..900 {
-        shard.gate.note_slow_disk();
+        shard.gate.note_slow_disk(false);
         shard.run(1, 75, 0);
     }
     shard.queued -= 15_000;
     shard.run(5000, 75, CAPACITY);
     assert_eq!((shard.refused, shard.queued), (0, 0));
+}
+
+#[test]
+fn the_share_returns_though_a_slow_disk_holds_batches_back_for_most_of_the_time() {
+    let mut shard = Shard::default();
+    shard.run(2000, 200, CAPACITY);
+    for millis in 0..5000 {
+        shard.gate.note_slow_disk(true);
+        shard.run(1, 10, if millis % 500 < 200 { CAPACITY } else { 0 });
+    }
+    assert_eq!(shard.gate.share(), None);
 }
 
 #[test]
