@@ -29,11 +29,20 @@ So bytes written and flushes are from a loop device, at 100,000 a second, withou
 | replay: bytes read for an event | 400 | 4,600 | 4,600 |
 | replay: µs for an event | 4.1, 2.1, 1.8 | 151, 98, 102 | 87, 86, 106 |
 
+Two more rounds, of 15 s on a quiet VM's disk, agreed:
+
+| | twice | kept | split |
+|---|--:|--:|--:|
+| bytes written for an update | 3,998, 3,997 | 2,912, 2,909 | 2,938, 2,938 |
+| CPU for an update, µs | 8.9, 8.6 | 4.5, 4.4 | 6.3, 6.2 |
+| a flush's p99, ms | 4.3, 3.3 | 5.1, 5.9 | 3.9, 4.4 |
+| replay: µs for an event | 8.2, 1.2 | 76, 83 | 84, 92 |
+
 The rivals' CPU leaves out encoding events for readers, which a leader would still do. Their replay reads one event at a time, and reads in parallel would be faster on an SSD.
 
 ## The choice
 
-The rivals write 24 to 28% less, and save about 5 µs. Runs this short, on a shared disk, showed no gain in the p99. Against that:
+The rivals write 24 to 28% less, and save 2 to 6 µs. Runs this short showed no gain in the p99. Against that:
 
 - **A replay, a backfill, a backup and an upload to the tier all read one partition.** Each would read eleven times the bytes, with a request for each event.
 - **A file can go only when all its partitions are done with it.** In the main job the hot partition keeps 30 s and the others hours, so no file could go unless its live events were copied. That is the second write again, with a read before it.

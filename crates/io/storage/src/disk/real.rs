@@ -257,7 +257,11 @@ impl File for RealFile {
     }
 
     fn allocate(&self, range: Range<u64>) -> Result<()> {
-        self.fallocate(range, false).map(drop)
+        let size = self.size()?;
+        if self.fallocate(range.clone(), false)? {
+            WrittenBytes::of(&self.path).add(0, range.end.saturating_sub(size));
+        }
+        Ok(())
     }
 
     fn blank(&self) -> Result<bool> {

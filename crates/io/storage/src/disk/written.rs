@@ -41,6 +41,7 @@ impl WrittenBytes {
     }
 
     /// The part that lay beyond a file's end, so that the file system had to allocate blocks for it.
+    /// Blocks that are allocated ahead count when they are allocated.
     pub fn allocated(&self) -> u64 {
         self.allocated.load(Relaxed)
     }
