@@ -107,7 +107,7 @@ Read these five first:
 | [lean-commit](lean-commit.md) | How does an update come to cost half as many instructions? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |
 | [flat-sub-batches](flat-sub-batches.md) | How does a replica read a sub-batch cheaply, with no larger log? | In place, as operations with fixed heads. The fingerprint stays. | Stands. |
 | [one-pass-sweep](one-pass-sweep.md) | What does it cost to expire a row? | One pass, which hashes and decodes no row. | Stands. |
-| [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Stands. |
+| [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Its formats and maps gave way to [flat-commands](flat-commands.md). |
 | [flat-commands](flat-commands.md) | How are commands, intents, records and locks laid out, so that a replica does little for each? | Fixed layouts that are read in place, and one ring for each. | Stands. |
 | [letters](letters.md) | How do leaders pass a batch's commands to each other cheaply? | A letter is written once, and copied into the log as it came. | Stands. |
 | [watermarks](watermarks.md) | How does home learn that a participant has applied a decision, without an Ack? | Each Vote carries the position of the oldest intent. | Stands. |

@@ -21,6 +21,9 @@ Each row is the meter's count with 48 groups, before and after that step alone. 
 |---|--:|---|
 | flat sub-batches | 8,300 | [flat-sub-batches](flat-sub-batches.md) |
 | the one-pass planner | 3,100 | the same |
+| flat commands, rings for intents and records, and evaluation by operations | 7,400 | [flat-commands](flat-commands.md) |
+| fewer copies and calls for each command and each row | 8,900 | the same |
+| packed receipts, and less prefetching | 700, and about 8,000 with a chosen ID | the same |
 | letters in place, watermarks and the coordinator's ring, which were built as one | 23,900 | [letters](letters.md), [watermarks](watermarks.md) |
 | a handler for each kind of letter, and plain votes that are never an enum | 1,600 | [letters](letters.md) |
 | a sweep in one pass | 2,700 | [one-pass-sweep](one-pass-sweep.md) |
