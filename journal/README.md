@@ -104,7 +104,7 @@ Read these five first:
 | [leaders-path](leaders-path.md) | What does an update cost its leaders, and what does it wait for? | Small envelopes travel in runs, ReadIndex rounds overlap, and a hot home's time is checked beside the Prepares. | Stands. |
 | [guided-build](guided-build.md) | How is the binary that users install built? | Twice, with a profile of the benchmarks in between. | Stands. |
 | [the-meter](the-meter.md) | How is the cost of an update measured on a busy machine? | By counting instructions, stage by stage. | Stands. |
-| [lean-commit](lean-commit.md) | How does an update come to cost half as many instructions? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |
+| [lean-commit](lean-commit.md) | How did an update come to cost 68,000 instructions in place of 126,000? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |
 | [flat-sub-batches](flat-sub-batches.md) | How does a replica read a sub-batch cheaply, with no larger log? | In place, as operations with fixed heads. The fingerprint stays. | Stands. |
 | [one-pass-sweep](one-pass-sweep.md) | What does it cost to expire a row? | One pass, which hashes and decodes no row. | Stands. |
 | [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Its formats and maps gave way to [flat-commands](flat-commands.md). |

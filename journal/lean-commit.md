@@ -28,3 +28,34 @@ Each row is the meter's count with 48 groups, before and after that step alone. 
 | a handler for each kind of letter, and plain votes that are never an enum | 1,600 | [letters](letters.md) |
 | a sweep in one pass | 2,700 | [one-pass-sweep](one-pass-sweep.md) |
 | a round of ReadIndex counts its answers before it looks at them | 200 | |
+
+## Where it stands
+
+**The aim was 50,000 with 48 groups, and it is missed.** The aim of at most a fifth more for a hot balance or a chosen ID is met.
+
+| flags | before | after | misses of the instruction cache | bytes logged |
+|---|--:|--:|---|--:|
+| none: 48 groups | 125,600 | 67,800 | 4,080 to 2,330 | 2,670 to 2,623 |
+| `--raft-groups 18` | 116,000 | 61,200 | 3,240 to 1,850 | 2,581 |
+| `--hot-balance` | 143,000 | 77,700 | 5,110 to 2,990 | 2,794 |
+| `--chosen-id` | 137,500 | 78,400 | 4,480 to 2,640 | 2,787 |
+
+The last three counts before are of `aee78dda`, whose first row was 124,700.
+
+| stage | before | after | the spike's lane |
+|---|--:|--:|--:|
+| plan | 11,300 | 7,300 | 5,200 |
+| admission, letters and what leaders do | 39,900 | 14,100 | 10,300 |
+| apply, on three replicas | 57,000 | 31,200 | 18,700 |
+| get and ReadIndex | 2,900 | 2,500 | 2,500 |
+| expiry | 6,000 | 3,100 | 2,800 |
+| Raft, the log and ticks | 8,400 | 9,600 | 8,500 |
+
+The last row's profile now includes decoding Raft's messages, which was counted with the letters.
+Most of the gap to the lane is in applying. The lane assumed that a sub-batch has only puts, and it had fixed headers on rows.
+
+## Looked at, and left
+
+- **From a client's bytes to a job, and from a receipt to bytes.** The meter does not see these. In one profile of the old nodes on a busy machine, decoding calls took under half of what planning did, and encoding responses a fifth.
+  Both already skip Protobuf's generated messages. To plan straight from the bytes would need a second copy of the limits and of authorization, so it was not built.
+- **A row's partition in its operation,** which would save replicas a hash of each new key. The profile bounds that at 600.
