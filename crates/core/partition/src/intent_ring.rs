@@ -221,7 +221,8 @@ impl Intents {
     /// Gives back the memory that a burst took. This may give the intents other slots.
     #[inline]
     pub fn shrink(&mut self) {
-        if 16 * self.len() + SPARE_SLOTS < self.slots.capacity() {
+        let has_few_locks = 16 * (self.locks.len() + SPARE_SLOTS) < self.locks.capacity();
+        if has_few_locks || 16 * self.len() + SPARE_SLOTS < self.slots.capacity() {
             *self = self.compacted();
         }
     }
@@ -395,6 +396,19 @@ mod tests {
         }
         assert_eq!(ring.slots.capacity(), 2);
         assert_eq!(Vec::from_iter(ring.iter().map(|it| it.0)), [attempt(0)]);
+    }
+
+    #[test]
+    fn the_memory_for_one_intents_many_locks_is_given_back() {
+        let mut ring = Intents::default();
+        push(&mut ring, 0, 0);
+        push(&mut ring, 3, 1);
+        let (id, many) = (ring.find(attempt(3)).unwrap(), (2..9999).map(|it| lock(3 * it)));
+        many.clone().for_each(|lock| ring.lock(id, lock));
+        many.for_each(|lock| _ = ring.unlock(id, lock));
+        remove(&mut ring, 3);
+        ring.shrink();
+        assert!(ring.locks.capacity() < SPARE_SLOTS && ring.is_locked(lock(0).target));
     }
 
     proptest! {

@@ -135,6 +135,18 @@ impl Locks {
         self.targets.is_empty()
     }
 
+    /// How many targets are locked.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.targets.len()
+    }
+
+    /// About how many it has memory for.
+    #[inline]
+    pub fn capacity(&self) -> usize {
+        self.targets.capacity().max(self.queues.capacity())
+    }
+
     #[inline(always)]
     pub fn has(&self, target: LockTarget) -> bool {
         self.targets.contains_key(&target)
