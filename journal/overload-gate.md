@@ -24,7 +24,7 @@ and clients applied the worst share of any node to all their calls.
 
 While the gate is closed, the queue also refuses gets that have waited 30 ms, and batches that have waited 60. That clears the backlog of the first half second, and bounds the wait while the share settles.
 
-The gate replaced the shard's three seconds of grace and its two memories of congestion, the Rust client's shedder, and the vote window's second target.
+The gate replaced the shard's three seconds of grace and its two memories of congestion, and the Rust client's shedder.
 The [vote window](overload.md#a-window-for-late-votes) itself stays. It turns a queue in a network or at a participant into one that the gate can see. Every bound in bytes stays too.
 
 ## What was measured
@@ -65,6 +65,7 @@ On the earlier build, after the load fell from 50,000 to 10,000, one update in t
 ## Wrong guesses
 
 - **The vote window fought the gate.** Once it applied, it aimed at votes of 20 ms, and a full iteration alone took 7. So it shrank until the shard started a fifth of what it could, and the gate followed it down.
+  At 75 ms, which the runs above had, the simulator's slow participants committed 1,911 batches, where the test requires 2,000. That test passes at 20 to 60. So the window aims at 50, which was not run on real processes.
 - **A shard's backlog need not grow under overload.** Once one node refused gets, another's queue stood flat at 100 to 200 ms, and its gate closed a second late. So a peer's share now ends the grace of a shard that has a long queue.
 - **Shorter iterations did not pay.** They nearly halved the p99 at best, and cost about a tenth of the commits.
 - **A share that rises ever faster overshoots.** Gets that pass bring their batches 100 ms later. So the share speeds up only after 0.7 s without a queue, and is not cut while the wait falls fast.

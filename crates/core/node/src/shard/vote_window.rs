@@ -22,6 +22,9 @@ use kore_partition::rare;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A period's votes are late if their mean wait exceeds this, and twice the normal wait.
 const LATE_AFTER: Duration = Duration::from_millis(75);
+/// While the window applies, the limit is only this. A window may double in one period, and a Prepare is sent
+/// again after twice this long. A much lower limit would leave the shard idle, and mislead the overload gate.
+const TARGET: Duration = Duration::from_millis(50);
 /// A vote takes two round trips, each about twice that to the nearest neighbour, and is held for up to
 /// two more. So many are allowed for, up to a time that still leaves most votes within their timeout.
 const ROUND_TRIPS: u32 = 8;
@@ -72,7 +75,8 @@ impl VoteWindow {
 
     fn end_period(&mut self, mean_wait: Duration, in_flight: usize, now: Instant) {
         let applies = now < self.applies_until;
-        let limit = (LATE_AFTER + self.network_wait).max(2 * self.normal_wait);
+        let late_after = if applies { TARGET } else { LATE_AFTER };
+        let limit = (late_after + self.network_wait).max(2 * self.normal_wait);
         if mean_wait <= limit {
             // A late period after one that was nearly late is a queue that grows, and no stall. If
             // we waited for another, its votes could time out.
@@ -135,7 +139,7 @@ mod tests {
         for period in 0..300 {
             let wait = Duration::from_micros(70) * in_flight as u32;
             assert!(
-                period < 10 || wait.abs_diff(LATE_AFTER) < LATE_AFTER / 2,
+                period < 10 || wait.abs_diff(TARGET) < TARGET / 2,
                 "{wait:?} in period {period}"
             );
             let now = Instant(0) + period * PERIOD;
@@ -146,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_full_window_is_lifted_if_votes_are_just_as_late_however_small_it_gets() {
-        for wait in (76..150).map(Duration::from_millis) {
+        for wait in (51..150).map(Duration::from_millis) {
             let mut window = VoteWindow::default();
             assert!(!vote(&mut window, 0..4, SLOW));
             let is_lifted = (4..300).map(|period| Instant(0) + period * PERIOD).any(|now| {
