@@ -201,7 +201,7 @@ Read these five first:
 | [peers](peers.md) | Is the comparison with other systems fair? | PostgreSQL, etcd and Kafka were each tuned, and one search and one rule judge them all. | Stands. |
 | [other-traffic](other-traffic.md) | What of contended keys, large values and idle clusters? | Under contention, the oldest batch in backoff retries whenever another is answered. Nothing else needed a change. | Stands. |
 | [fleet](fleet.md) | What changes at forty nodes? | Many generators verify one run by exchanging sums of hashes. Packets for each update grow with the cluster, and little else does. | `packets` acts on it. |
-| [spreading-leaders](spreading-leaders.md) | Where do a dead or overloaded node's leaders go? | Heirs alternate by a group's rank. A node whose own work fills its link sheds one cold group at a time. | Stands. |
+| [spreading-leaders](spreading-leaders.md) | Where do a dead or overloaded node's leaders go? | Successors alternate by a group's rank. A node whose own work fills its link sheds one cold group at a time. | Stands. |
 | [snapshot-window](snapshot-window.md) | How does a snapshot fill a link with a long round trip? | The receiver grants a window, and the replica with most room streams into it. | Stands. |
 | [bulk-budget](bulk-budget.md) | How do commits go before readers and snapshots? | Each node limits its bulk bytes when its heartbeats queue, and finds the rate by itself. | Stands. |
 | [placing-readers](placing-readers.md) | Which replica serves a busy partition's reader? | The one whose node sends the fewest bytes, which may be the leader. | Relays are designed, and not built. |

@@ -6,15 +6,15 @@
 
 In [the fleet's rig](../xtask/fleet/README.md), with 9,000 packets a second for a link, the hot leader's power cut failed 3,610 updates. The timeline showed three causes.
 
-- **One heir got every group.** The order of successors was rotated by `group / replicas`. A node's groups differ by the cluster's size, so at 6, 12 or 18 nodes they all had the same rotation. The heir led seven groups, and its neighbours three.
-- **That heir was then demoted,** since its round trip had risen. All its groups moved at once, and the next node led nine for six seconds. The run had 40 elections.
+- **One successor got every group.** The order of successors was rotated by `group / replicas`. A node's groups differ by the cluster's size, so at 6, 12 or 18 nodes they all had the same rotation. The successor led seven groups, and its neighbours three.
+- **That successor was then demoted,** since its round trip had risen. All its groups moved at once, and the next node led nine for six seconds. The run had 40 elections.
 - **A healthy node was demoted for 0.4 to 0.5% loss** in 12 of 19 earlier power cuts. The kernel's count includes what TCP sends again to the dead node, and every repeated dial.
 
 ## The choice
 
 | what | how | what else was considered |
 |---|---|---|
-| Heirs | The rotation is the number of earlier groups with the same preferred leader. Every replica works it out from its map. On three nodes nothing changes. | A hash of the group gives a node with three groups one heir in a quarter of the cases. |
+| Successors | The rotation is the number of earlier groups with the same preferred leader. Every replica works it out from its map. On three nodes nothing changes. | A hash of the group gives a node with three groups one successor in a quarter of the cases. |
 | Overload | A node that does a fifth more work than its neighbours, and whose round trip is over the limit of [a slow link](slow-nodes.md#the-limits), hands over its coldest group every 0.5 s. It is given none for 10 s. | The planner hears of load only once a second, by requests and not by packets, and ignores under 5,000 a second. |
 | A busy node whose link is really slow | It looks the same, so shedding has five seconds to help. Then the node is demoted as before. | Never moving the hot group would leave it on a broken link. |
 | Loss | Repeated dials are subtracted. While a neighbour has been silent for 0.4 to 3 s, the figure cannot rise. Its connections have timed out by then. | The kernel has no count for each peer, short of asking every socket. |
@@ -30,4 +30,4 @@ The runs are in [full links](runs/full-links.md).
 ## What is left
 
 - Rank decides only between equal logs. Under load the follower with the longer log wins, so the split is even only on average.
-- The hot group's heir may also inherit cold groups, since followers do not agree on which group is hot. It sheds them if it must.
+- The hot group's successor may also inherit cold groups, since followers do not agree on which group is hot. It sheds them if it must.

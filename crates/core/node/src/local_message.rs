@@ -132,7 +132,7 @@ pub(crate) struct LedGroup {
     pub load: usize,
     pub group: RaftGroupId,
     /// Whether another replica has room to lead it.
-    pub has_heir: bool,
+    pub has_transferee: bool,
 }
 
 /// What the node knows of its disk at the start, before it has met any peer.

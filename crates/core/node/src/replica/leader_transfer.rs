@@ -142,13 +142,13 @@ impl RaftGroup {
 
     /// Hands the group to a replica that has room for it, if we lead and there is one.
     pub fn shed_leadership(&mut self, cx: &Context) {
-        if let Some(heir) = self.heir_with_room(cx) {
+        if let Some(transferee) = self.transferee_with_room(cx) {
             // It is forced, because a log drains slowly over a full link.
-            self.begin_transfer(heir, true);
+            self.begin_transfer(transferee, true);
         }
     }
 
-    pub fn heir_with_room(&self, cx: &Context) -> Option<NodeId> {
+    pub fn transferee_with_room(&self, cx: &Context) -> Option<NodeId> {
         let has_room = |&node: &NodeId| self.eligibility_of(node) == Some(Eligibility::Eligible);
         self.is_leader().then(|| self.election_priority(cx).into_iter().find(has_room))?
     }

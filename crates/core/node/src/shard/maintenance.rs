@@ -111,7 +111,7 @@ impl Shard {
         let describe = |it: &RaftGroupReplica| LedGroup {
             load: it.load,
             group: it.applier.state.id(),
-            has_heir: it.raft.heir_with_room(cx).is_some(),
+            has_transferee: it.raft.transferee_with_room(cx).is_some(),
         };
         self.replicas.iter().filter(is_listed).map(describe).collect()
     }

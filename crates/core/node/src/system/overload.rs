@@ -49,7 +49,7 @@ impl LeaderShedder {
         }
         let led = self.led.iter().flat_map(|(&shard, led)| led.iter().map(move |&it| (it, shard)));
         let hottest = led.clone().max()?;
-        let (coldest, shard) = led.filter(|it| it.0.has_heir && *it != hottest).min()?;
+        let (coldest, shard) = led.filter(|it| it.0.has_transferee && *it != hottest).min()?;
         self.led.entry(shard).or_default().retain(|it| *it != coldest);
         self.next_shed = now + SHED_PERIOD;
         Some((shard, coldest.group))
@@ -62,7 +62,11 @@ mod tests {
 
     #[test]
     fn the_coldest_groups_go_one_at_a_time_and_the_hottest_stays() {
-        let led = |group, load, has_heir| LedGroup { load, group: RaftGroupId(group), has_heir };
+        let led = |group, load, has_transferee| LedGroup {
+            load,
+            group: RaftGroupId(group),
+            has_transferee,
+        };
         let mut shedder = LeaderShedder::default();
         shedder.note_led(WorkerId(1), vec![led(0, 900, true), led(1, 20, true)]);
         shedder.note_led(WorkerId(2), vec![led(2, 10, true), led(3, 5, false)]);

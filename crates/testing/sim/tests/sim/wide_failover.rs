@@ -76,9 +76,9 @@ fn a_dead_nodes_groups_are_shared_by_its_successors_at_any_size() -> Judgement {
         let led = Vec::from_iter(groups.filter(|&it| world.cluster.leaders(it) == [dead]));
         world.cluster.cut_power(dead);
         world.run_for(Duration::from_secs(2))?;
-        let mut heirs = Vec::from_iter(led.iter().flat_map(|&it| world.cluster.leaders(it)));
-        heirs.sort();
-        let shares = Vec::from_iter(heirs.chunk_by(PartialEq::eq).map(<[_]>::len));
+        let mut successors = Vec::from_iter(led.iter().flat_map(|&it| world.cluster.leaders(it)));
+        successors.sort();
+        let shares = Vec::from_iter(successors.chunk_by(PartialEq::eq).map(<[_]>::len));
         assert_eq!(shares, [2, 2], "on {nodes} nodes");
     }
     Ok(())
