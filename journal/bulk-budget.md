@@ -39,7 +39,10 @@ The first controller cut at two samples over 5 ms. It failed no update, but it h
 
 ## Measured
 
-The runs are in [full links](runs/full-links.md).
+`crowd` failed none of its updates, and the three replicas' links carried about 65 of their 70 MB/s. The runs are in [full links](runs/full-links.md).
+
+On loopback, with a load average of 150 on 32 cores, no node set a limit or made a sender wait in two runs of 28 s. In one, twenty groups took 30 MB/s from each node. The other was overloaded, and most of its updates failed.
+The main job at full rate was not run.
 
 ## What is left
 

@@ -20,7 +20,7 @@ Spare capacity would be a better measure than bytes sent, but a node learns its 
 
 ## Measured
 
-The runs are in [full links](runs/full-links.md).
+`big-events` fails no update. In `hot-follower` the writers' p99 fell from 1,127 to 361 ms, and the latest reader from 4.4 to 1.5 s. **The aim of 1 s is missed.** These runs include [the budget](bulk-budget.md). The runs are in [full links](runs/full-links.md).
 
 ## Relays, which are not built
 

@@ -26,6 +26,14 @@ After a second failure, a new leader commits nothing until the returned follower
 
 ## Measured
 
-The runs are in [full links](runs/full-links.md).
+An empty node fetched and saved 408 MB over an idle link of 280 MB/s. Each cell is one run of `table-size slow=3 keys=600000 dir=/dev/shm log=64MiB`, in MB/s.
+
+| round trip | before | with the first [controller](bulk-budget.md) | now |
+|---|--:|--:|--:|
+| 7 ms | 68 | 54 | **231** |
+| 20 ms | 32 | 56 | **158** |
+
+The aim of 70% of the link is met at 7 ms, and missed at 20. The likely limit there is TCP's buffers, of about 3 MB for each of two senders, and the round trips in which each group's window grows.
+In `two-in-a-row`, writes paused for 1.6 s after the second failure, and for 2.0 s before. The runs are in [full links](runs/full-links.md).
 
 The simulator's older stories keep a window of one slice, because they need a transfer to outlast many writes. Random seeds draw 1, 8 or 48 slices.

@@ -25,7 +25,8 @@ The benchmark counted elections as the sum of all terms, and `trust-disk` begins
 
 ## Measured
 
-The runs are in [full links](runs/full-links.md).
+On twelve idle nodes, a dead node's four groups went to one successor before, and go two to each now. The trial above failed no update, with 10 elections.
+That run also had [the budget for bulk bytes](bulk-budget.md), and the two were not measured apart. The runs are in [full links](runs/full-links.md).
 
 ## What is left
 
