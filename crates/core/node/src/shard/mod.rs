@@ -21,6 +21,7 @@
 mod admission;
 mod applier;
 mod backup_log;
+mod checkpoint_plan;
 mod checkpoint_scheduler;
 mod checkpoints;
 mod cut;
