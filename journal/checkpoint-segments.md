@@ -59,6 +59,17 @@ are also about a second apart, so each state of an order is written, and each ch
 The rest of the first row's old run was 2,966 bytes of log and 1,073 of events. The log's are 2,670 of records, 108 of blocks' trailers, and about 190 of padding, framing and new segments' zeroes.
 No sector of the log is written twice. The device's count says nothing at this scale: its 9,100 bytes include the file system's writes for each small sync.
 
+**A node that is away.** At 1,600 a second, with a log of 40 MiB, one of three nodes was stopped for ten seconds while it had nine segments. That is as much of the log's limit as at 80,000 a second. It fetched no byte of a snapshot, and the run was verified.
+
+**A restart was a quarter slower at this scale.** One node took 3,000 updates a second, and its directory was copied four times, 12 s apart. Old and new ran side by side.
+
+| build | checkpoint files, MiB | CPU until ready, s | bytes to checkpoints for an update, on one replica |
+|---|--:|--:|--:|
+| before | 59 to 79 | 0.33 to 0.59 | 690 |
+| segments | 90 to 92 | 0.49 to 0.61 | 403 |
+
+The old build was rewriting at the limit of a node that is not busy. By our sums a busy node's files now stay at 1.5 to 1.8 times its state, where they used to go from one to three times. That was not measured.
+
 ## What it costs, and what is left
 
 - A table with rows in segments takes one more byte of memory for each slot. Tombstones wait in memory for the next promotion, up to a 64th of the state.
