@@ -92,8 +92,8 @@ pub(super) struct SnapshotTransfer {
     window: usize,
     /// Whether the sender has answered since the last request.
     is_answered: bool,
-    /// The chunks that have overtaken the next one, by their offsets, with their ends.
-    early: BTreeMap<u64, (Vec<Bytes>, TransferCursor)>,
+    /// The chunks that have overtaken the next one, by their offsets and files, with their ends.
+    early: BTreeMap<(u64, u64), (Vec<Bytes>, TransferCursor)>,
     /// When to give up what is loaded, if memory has run out.
     gives_up_at: Option<Instant>,
     is_too_large: bool,
@@ -307,8 +307,9 @@ impl SnapshotTransfer {
                         let next = Self { tries: self.tries, tried, ..Self::new(self.id, cx) };
                         return std::mem::replace(self, next).loader.finish();
                     }
-                    self.early = self.early.split_off(&next.cursor.offset);
-                    chunk = self.early.remove(&next.cursor.offset);
+                    // The sender's base may have grown over offsets that its segments had.
+                    self.early = self.early.split_off(&(next.cursor.offset, 0));
+                    chunk = self.early.remove(&(next.cursor.offset, next.cursor.file));
                 }
             }
             TransferMessage::Chunk { from: Some(from), blocks, next } => {
@@ -384,7 +385,7 @@ impl SnapshotTransfer {
         let held = self.early.values().flat_map(|(blocks, _)| blocks).chain(&blocks);
         if is_ahead && held.map(Bytes::len).sum::<usize>() <= cx.state.config.transfer_window_bytes
         {
-            self.early.insert(from.cursor.offset, (blocks, next));
+            self.early.insert((from.cursor.offset, from.cursor.file), (blocks, next));
         }
     }
 
@@ -465,6 +466,6 @@ mod tests {
         for from in strangers.into_iter().chain([20, 30, 40].map(|offset| at(ours, 1, offset))) {
             transfer.keep_if_early(from, vec![vec![0; 10].into()], from, cx);
         }
-        assert_eq!(Vec::from_iter(transfer.early.into_keys()), [20, 30]);
+        assert_eq!(Vec::from_iter(transfer.early.into_keys().map(|it| it.0)), [20, 30]);
     }
 }

@@ -617,4 +617,23 @@ mod tests {
             assert!(loaded.expired(end).is_none() && loaded.expired(end.moved(1)).is_some());
         }
     }
+
+    #[test]
+    fn a_leap_reaches_the_base_before_its_segment_is_dropped() {
+        let [mut ids, mut base] = [KEEP; 2].map(RequestIds::new);
+        let lifetime = IdLifetime::Generated { created: Timestamp(0) };
+        let id = RequestIdPart { digest: [1; 16], fingerprint: [0; 8], lifetime };
+        assert_eq!(send(&mut ids, id, 2000), None);
+        let mut to_base = |change: RequestIdDelta| {
+            base.load(change, None);
+            true
+        };
+        ids.save(None, &mut to_base);
+        ids.move_all(5000);
+        let segment = crate::checkpoint_segments::SegmentId(0);
+        ids.save(Some(segment), |_| true);
+        ids.promote(&[segment], &mut to_base);
+        let end = Timestamp(7000) + KEEP;
+        assert!(base.expired(end).is_none() && base.expired(end.moved(1)).is_some());
+    }
 }
