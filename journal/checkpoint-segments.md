@@ -43,7 +43,7 @@ Segments begin only once a 32nd of the state is waste, so the rows of a first bu
 ## What it gained
 
 These are real nodes on one busy machine, running the main job scaled down: the rate, the preload and the log's size alike. Each cell is one verified run.
-The figure is the bytes written to checkpoint files for an update, on three replicas. Full scale was not run here.
+The figure is the bytes written to checkpoint files for an update, on three replicas. 
 
 | run | before | segments, and runs of IDs | also 1.4 times as far apart |
 |---|--:|--:|--:|
@@ -53,7 +53,10 @@ The figure is the bytes written to checkpoint files for an update, on three repl
 The last column is the same build with a log 1.4 times as large, since so small a log never grows. Segments and runs of IDs were not measured apart. By our sums the runs save 50 bytes.
 In the second row, 219 updates of the old build failed in a stall of the machine.
 
-**All these figures are higher than at full scale,** where the old build's checkpoints took about 1,200. A node this slow does not count as busy, so its files may grow only to twice the state's size, and not three times. Its checkpoints
+**At full scale the figure is lower.** One run at 160,000 a second, on a quiet VM's disk with all three steps, wrote 985 bytes of checkpoints, 2,890 of log and 1,045 of events for an update. It missed the limit on latency.
+Of the 985, 905 were new data, because the first segments are dropped only after some 70 s of a run of 90. The old build's checkpoints were not counted at that scale.
+
+The scaled runs write more for three reasons. A node this slow does not count as busy, so its files may grow only to twice the state's size, and not three times. Its checkpoints
 are also about a second apart, so each state of an order is written, and each checkpoint repeats the intents of 15 to 100 ms. By our sums the second row's segments pass that lower limit, so it still has promotions and rewrites.
 
 The rest of the first row's old run was 2,966 bytes of log and 1,073 of events. The log's are 2,670 of records, 108 of blocks' trailers, and about 190 of padding, framing and new segments' zeroes.
