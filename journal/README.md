@@ -103,6 +103,7 @@ Read these five first:
 | [memory-layout](memory-layout.md) | How do rows fit in 64 bytes of overhead? | Rows lie in pages by size class, behind an index of 8-byte entries. That measured 58 bytes a key. | Stands. |
 | [lean-state-machine](lean-state-machine.md) | What does applying a command cost, once groups are large? | Indexes grow a part at a time, rows are prefetched, and common parts are decoded by hand. | Stands. |
 | [leaders-path](leaders-path.md) | What does an update cost its leaders, and what does it wait for? | Small envelopes travel in runs, ReadIndex rounds overlap, and a hot home's time is checked beside the Prepares. | Stands. |
+| [fewer-shards](fewer-shards.md) | How many shards and Raft groups suit the lean commit path? | Nodes on one host share three cores in four. There are still 48 groups. | Stands. |
 | [guided-build](guided-build.md) | How is the binary that users install built? | Twice, with a profile of the benchmarks in between. | Stands. |
 | [the-meter](the-meter.md) | How is the cost of an update measured on a busy machine? | By counting instructions, stage by stage. | Stands. |
 | [lean-commit](lean-commit.md) | How did an update come to cost 68,000 instructions in place of 126,000? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |

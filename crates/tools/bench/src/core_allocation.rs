@@ -45,10 +45,10 @@ impl CoreAllocation {
         Self::new(3, None, wanted).without_shards(wanted)
     }
 
-    /// The gateways go beyond their share if they would have under three fifths of those `wanted`,
+    /// The gateways go beyond their share if they would have under three quarters of those `wanted`,
     /// for they would then fall behind.
     fn without_shards(self, wanted: usize) -> Self {
-        let count = self.gateways.len().max(wanted * 3 / 5);
+        let count = self.gateways.len().max(wanted * 3 / 4);
         let mut others = [self.shards.concat(), self.others, self.gateways].concat();
         let gateways = others.split_off(others.len() - count.min(others.len() / 2));
         Self { shards: Vec::new(), gateways, others }
@@ -120,7 +120,7 @@ mod tests {
             assert_eq!([others, gateways.clone()].concat(), cores);
             gateways.len()
         };
-        assert_eq!([7, 17, 21, 34, 99].map(count), [7, 10, 12, 16, 16]);
+        assert_eq!([7, 17, 21, 34, 99].map(count), [7, 12, 15, 16, 16]);
         assert_eq!(CoreAllocation::default().without_shards(9), CoreAllocation::default());
     }
 

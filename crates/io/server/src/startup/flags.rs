@@ -105,7 +105,7 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DIR")]
     pub runtime_dir: Option<PathBuf>,
     /// The threads that run partitions and serve sockets [default: one for each of `--shard-cores`,
-    /// or else for seven cores in eight, divided among the seeds on this host, and at most 16]
+    /// or else for seven cores in eight, and at most 16. Seeds on one host share three in four]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
     /// With more than 1, each shard keeps its thread even while one would be enough for all
@@ -316,13 +316,16 @@ impl ServeArgs {
         if single_node == Some(true) && settings.nodes > 1 {
             return Err(Error::NotSingleNode { members: settings.nodes as usize });
         }
-        let most_cores = available_parallelism().map_or(1, |cores| (7 * cores.get() / 8).max(1));
+        let all_cores = available_parallelism().map_or(1, NonZero::get);
+        let most_cores = (7 * all_cores / 8).max(1);
         let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
         let listen = self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into());
         let nodes_here = nodes_on_host(advertise.as_ref().unwrap_or(&listen), &seeds);
         let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
         let cores = shards.map_or(most_cores, NonZero::get);
-        let shards = shards.map_or((most_cores / nodes_here).clamp(1, SHARDS_MAX), NonZero::get);
+        // Each node on a host brings its own flusher and other threads. See `journal/fewer-shards.md`.
+        let share = if nodes_here > 1 { 3 * all_cores / 4 / nodes_here } else { most_cores };
+        let shards = shards.map_or(share.clamp(1, SHARDS_MAX), NonZero::get);
         let min_threads = self.min_threads.or(file.min_threads).map(NonZero::get);
         let min_threads = min_threads.unwrap_or(if shard_cores.is_empty() { 1 } else { shards });
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
