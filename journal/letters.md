@@ -18,6 +18,20 @@ decoded into an enum with a copy of its sub-batch, made into a command, pushed o
 
 An experiment before this had a lane for first attempts beside the old coordinator. It hung once, in the hand-over between the two. Here there is one representation, so there is no hand-over.
 
+## What it gained
+
+| instructions for an update | before | after |
+|---|--:|--:|
+| letters: route, write, open and dispatch | 18,300 | 4,200 |
+| commands into entries, and time checks | 10,300 | 1,700 |
+| admission, and beginning a batch | 3,700 | 2,900 |
+| Prepare, Vote, Decide, Resolve and Forget | 7,700 | 5,400 |
+
+The last row now has the reading and copying of those commands, and the first has lost about 1,200 for decoding Raft's messages to Raft's own stage. The aim was 10,000 in all. What is left is flat: no function has more than 400.
+A remote coordinator still sends itself three letters. To hand those over directly might save 750, which is only an estimate.
+
+With the flat sub-batches and commands too, the meter's time fell from 42, 46 and 44 µs to 32, 30 and 31, in turn on spare cores of a busy machine. The letters were not timed by themselves.
+
 ## What was kept, and why
 
 - **The leader still looks up the rows of a Prepare's conditions,** to learn whether it needs a checked time. Without that, each condition on a row with a TTL costs a second attempt.

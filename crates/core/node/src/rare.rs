@@ -73,6 +73,8 @@ pub const RARE_PATHS: &[&str] = &[
     "a vote did not come in time",
     "a transaction was published in several steps",
     "a vote was repeated",
+    "a watermark came from another leader",
+    "a watermark was late",
     "a disk had its last flush",
     "a disk was known to be old",
     "an acknowledgement came from another round",

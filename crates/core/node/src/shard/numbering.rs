@@ -90,3 +90,20 @@ impl NumberingCheck {
         self.reservations.first_missing_from(state.reservations()).is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kore_model::RaftGroupId;
+
+    use super::*;
+    use crate::{WorkerId, fixture};
+
+    #[test]
+    fn a_letter_of_another_history_is_refused_even_between_two_that_are_accepted() {
+        let map = fixture::worker_state(WorkerId(1)).map;
+        let state = RaftGroupState::new(RaftGroupId(0), map.layout(), map.settings.id_window);
+        let mut check = NumberingCheck::default();
+        let accepted = [0, 7, 7, 0].map(|reservation| check.accepts(reservation, &state, &map));
+        assert_eq!(accepted, [true, false, false, true]);
+    }
+}

@@ -116,6 +116,30 @@ fn no_part_of_a_batch_is_applied_until_its_leaders_time_is_checked() -> Judgemen
     Ok(())
 }
 
+/// In the last test the leaders are idle, so their entries also wait because their last checks are old.
+#[test]
+fn a_recent_check_of_the_time_serves_no_later_batch() -> Judgement {
+    for (unchecked, is_alone) in [(HOME, true), (HOME, false), (AWAY, false)] {
+        let (mut world, [here, there]) = two_partitions(0)?;
+        for (partition, key) in [(HOME, &here), (AWAY, &there)] {
+            world.ask(leader(&world, partition), Request::Get(key.clone()), CALL_TIMEOUT)?;
+        }
+        world.cluster.network.intercept(move |packet| {
+            let is_check = packet.envelope.is_read_index()
+                && packet.envelope.group() == RaftGroupId(unchecked.0).into();
+            if is_check { Delivery::Drop } else { Delivery::Pass }
+        });
+        let batch = Batch::new().put(here, "");
+        let request = at_home(&world, if is_alone { batch } else { batch.put(there, "") });
+        let operation = world.history.begin(request);
+        world.send_copy(leader(&world, HOME), operation, CALL_TIMEOUT);
+        world.run_for(SECOND / 5)?;
+        let keys: u64 = world.cluster.status(HostId(0)).iter().map(|replica| replica.keys).sum();
+        assert_eq!(keys, u64::from(unchecked == AWAY), "{unchecked} {is_alone}");
+    }
+    Ok(())
+}
+
 /// The participant's leader wakes to the Prepare. In some runs it was paused before it had applied the key's put.
 #[test]
 fn a_participant_that_wakes_votes_on_no_key_that_expired_in_its_pause() -> Judgement {
