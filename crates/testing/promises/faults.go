@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,6 +38,7 @@ type Nemesis struct {
 	follower, standby *background
 	following         T    // Since when there are restore points.
 	isTorn            bool // Writes are being lost on purpose.
+	clocksLost        []T  // When no majority of the wall clocks was left right.
 }
 
 type episode struct {
@@ -507,13 +509,17 @@ func (m *Nemesis) jumpClocks() {
 	jumps := []int64{5, -5, 60, -60, 3600, -3600, 8 * 86400, -8 * 86400}
 	for range 1 + m.dice.IntN(2) {
 		jump := jumps[m.dice.IntN(len(jumps))]
-		members := m.shuffled(m.rig.members())
+		began, members := now(), m.shuffled(m.rig.members())
 		for _, n := range members[:1+m.dice.IntN(len(members))] {
 			if m.flip(0.2) {
 				jump = jumps[m.dice.IntN(len(jumps))]
 			}
 			m.rig.fault("set the clock of %v to %+d s", n, jump)
 			n.turn(knobClock, jump)
+		}
+		right := slices.DeleteFunc(members, func(n *Node) bool { return atomic.LoadInt64(&n.knobs[knobClock]) != 0 })
+		if 2*len(right) <= len(m.rig.members()) {
+			m.clocksLost = append(m.clocksLost, began)
 		}
 		m.wait(1, 3)
 		m.expectService("clock-stops-writes", m.allParts(), m.rig.members())

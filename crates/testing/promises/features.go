@@ -107,9 +107,20 @@ func (c *Client) countTierReads() {
 
 // acceptClocks is the operator's part after a stop of all machines, when the status says that nothing is served.
 func (m *Nemesis) acceptClocks() {
-	if !m.rig.has(withNoNTP) {
-		return
+	if m.rig.has(withNoNTP) {
+		m.acceptClocksIfAsked()
 	}
+}
+
+// wasCutWithWrongClocks says whether most clocks may not have been synchronised at the backup's cut. NTP then cannot give a restore the time.
+func (m *Nemesis) wasCutWithWrongClocks(backup *Backup) bool {
+	return slices.ContainsFunc(m.h.Episodes, func(e Episode) bool {
+		isBeforeCut := func(lost T) bool { return e.Start <= lost && lost < min(e.End, backup.End) }
+		return backup.Start < e.End && slices.ContainsFunc(m.clocksLost, isBeforeCut)
+	})
+}
+
+func (m *Nemesis) acceptClocksIfAsked() {
 	output, _ := m.rig.cli(20*second, "cluster", "status", "--json", "--timeout=3s")
 	var status struct{ Problems []struct{ Kind string } }
 	json.NewDecoder(strings.NewReader(output)).Decode(&status)
