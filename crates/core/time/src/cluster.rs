@@ -53,6 +53,8 @@ pub struct ClusterClock {
     companions: Companions,
     rival: RivalMajority,
     ties: Ties,
+    /// Since when we have outvoted a later clock.
+    outvoting_since: Option<Instant>,
     /// Whether the time rests on one machine that may have been paused while the others were off.
     may_lag: bool,
     /// When the clocks were first compared.
@@ -211,8 +213,13 @@ impl ClusterClock {
         if ours.agreed > before.agreed {
             self.rival.overrule(&mut ours);
         }
+        // A later clock may show our pause. The last reading of a peer that stopped before it lacks the pause too.
+        let is_later = |it: Estimate| it.elapsed.earliest - ours.elapsed.latest > LEAP_MIN;
+        self.outvoting_since =
+            self.outvoting_since.or(Some(now)).filter(|_| heard.times().any(is_later));
+        let is_contested = self.outvoting_since.is_some_and(|since| heard.since() < since);
         if ours.source != Source::Floor {
-            self.follow_walls(&mut ours, heard, are_fresh && !is_tied);
+            self.follow_walls(&mut ours, heard, are_fresh && !is_tied && !is_contested);
         }
         if ours.leaps.total_ms() != before.leaps.total_ms() {
             ours.leaps.until = ours.leaps.until.max(ours.date().earliest.at(now));
@@ -521,6 +528,7 @@ fn note_agreement(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::PeerClock;
 
     const START: Timestamp = Timestamp(1 << 40);
     const PAUSE: Duration = Duration::from_secs(30);
@@ -549,6 +557,27 @@ mod tests {
         let (now, wall) = (heard.now + SPREAD_WAIT, (START + SPREAD_WAIT, true));
         assert!(clock.update(&Heard { now, wall, ..heard }, || true).is_some());
         assert!(ClusterClock::new(None).update(&hear(START, &[known, known]), || true).is_some());
+    }
+
+    /// The third node stopped just before our pause, so its last reading looks fresh and lacks the pause too.
+    #[test]
+    fn a_stopped_peers_last_reading_does_not_make_ntp_choose_a_paused_clock() {
+        let (mut clock, known) = (ClusterClock::new(None), Some(time(START, Source::Own)));
+        let before = hear(START, &[known, known]);
+        clock.update(&before, || true).unwrap();
+        clock.update(&before, || true).unwrap();
+        let mut wake = |since: Duration, stopped: &[PeerClock]| {
+            let (now, wall) = (before.now + since, START + PAUSE + since);
+            let time = Some(time(wall, Source::Own).map(|it| it.at(before.now)));
+            let (woke, boot) = (Timestamp(0), 1);
+            let running = ClockReport { wall, is_synchronised: true, time, woke, boot };
+            let peers = [&[running.read(now, Duration::ZERO, now)], stopped].concat();
+            let heard = Heard { now, wall: (wall, true), peers, ..before.clone() };
+            wall - clock.update(&heard, || true).unwrap().at(now).latest
+        };
+        assert_eq!(wake(Duration::from_millis(100), &before.peers[1..]), PAUSE);
+        assert_eq!(wake(Duration::from_secs(2), &before.peers[1..]), PAUSE);
+        assert!(wake(Duration::from_secs(3), &[]) <= SLACK);
     }
 
     #[test]

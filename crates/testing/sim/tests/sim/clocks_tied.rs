@@ -22,13 +22,17 @@ struct Pair {
 
 impl Pair {
     fn new(seed: u64) -> Judgement<Self> {
+        Self::down_for(4 * SECOND, seed)
+    }
+
+    fn down_for(span: Duration, seed: u64) -> Judgement<Self> {
         let mut world = World::new(without_ntp(3, 1), seed)?;
         world.run_for(3 * SECOND)?;
         let (made, answer) = (world.now(), world.call(claim(), CALL_TIMEOUT)?);
         confirm_lifetimes(&mut world)?;
         let hosts = replicas(&world);
         world.cluster.kill(hosts[2]);
-        world.run_for(4 * SECOND)?;
+        world.run_for(span)?;
         Ok(Self { world, hosts, made, answer })
     }
 
@@ -83,6 +87,22 @@ fn synchronised_wall_clocks_decide_a_wide_tie() -> Judgement {
     (0..12).try_for_each(|seed| {
         let mut pair = Pair::tied(seed)?;
         synchronise(&mut pair.world, true);
+        pair.lasts_a_minute()
+    })
+}
+
+/// The woken node still has the third one's last reading, which lacks the pause too.
+#[test]
+fn synchronised_wall_clocks_find_a_pause_that_began_just_after_the_third_node_stopped() -> Judgement
+{
+    (0..12).try_for_each(|seed| {
+        let mut pair = Pair::down_for(SECOND / 10, seed)?;
+        let (world, host) = (&mut pair.world, pair.hosts[seed as usize % 2]);
+        synchronise(world, true);
+        world.cluster.pause(host);
+        world.run_for(GAP)?;
+        world.cluster.resume_machine(host, GAP);
+        set_clocks(world, 3, 0);
         pair.lasts_a_minute()
     })
 }
