@@ -30,3 +30,14 @@ Two of an update's letters were Acks, which said only that a Resolve had been ap
 
 Four stories script the dangers above, and the model has two scenarios whose coordinators rely on watermarks. The mutants `rule-7-forget-early`, `rule-7-watermark-*` and `rule-2-forget-a-gap` each remove one of these rules.
 The scenario with a remote coordinator has no faults. With one, it passed in three million states, which is too slow for CI.
+
+## A second reader
+
+It found no fault in the new commit path. It read the path against the thirteen rules, and against the old code of each command.
+
+- **Edges.** On real processes, 800 batches were checked against a model. They had keys of 255 to 257 and 4,096 bytes, values around 64 KiB and of 1 MiB, 4,096 parts, 65,536 events, an event of 4,000,000 bytes, TTLs of 100 years and extreme adds. Two clusters had 65,536 partitions.
+- **The upgrade.** `aee78dda` took such batches and was killed. The new release then showed the same rows, events and changes, and gave each retry its first answer. Offset commits and Kafka's batches were only read in the code.
+- **Dates.** All nodes were frozen for 2.5 s under writers, 8 times once and 8 times twice with a few milliseconds between. None of the 199 batches that this held up was dated over 0.1 s before its TTL began.
+  By the code, a second freeze that falls within the repeated check still dates an event early, though never before its send.
+- **Not covered.** The fuzz target of peers decodes letters, and does not give them to a leader in place.
+- The one seed of the simulator that had failed was [an older bug of the clocks](bugs/bug-7201-stopped-peer-hides-a-pause.md).
