@@ -1,6 +1,6 @@
 # The promises, after the rules that refuse or wait
 
-**No run lost, doubled or tore a write.** Seven runs failed: four on a starved machine, two by faults of the check, of which one is not mended, and one by an event's early date, which is fixed.
+**No run lost, doubled or tore a write.** Of the first 18 runs, seven failed: four on a starved machine, two by faults of the check, of which one is not mended, and one by an event's early date, which is fixed.
 
 This is [the check of promises](../../crates/testing/promises/README.md) on 0.3.0, by somebody who wrote none of its changes. Each run had 150 s of faults, and tolerated no rule.
 The binary had the dev profile. The 32 cores had a load of 500 to 700 during seeds 62501 to 62509, and of 80 to 300 afterwards.
@@ -44,3 +44,45 @@ It is stricter. Five excuses are gone: dates in doubt in Kafka's look-ups, lifet
 It now requires a fenced site to refuse reads, the standby alone to renew the lease, and a compacted stream to keep live keys of eight times its limit.
 
 It covers less in two ways. Every chosen ID is dated by the run's start, so no undated ID is sent. And `fenced-expires` adds nothing to `fenced-reads`, so nothing shows that a fenced site fires no timer.
+
+## Later runs
+
+**No run lost, doubled or tore a write here either.** Six of 25 failed: four as B and D did, one by a fault of the check, and one by a stray signal.
+
+The builds are those before and after `node: check the time again before dating a batch by a stale round`, and then four with [the rewritten commit path](../lean-commit.md).
+The last two have the fix of [bug 7201](../bugs/bug-7201-stopped-peer-hides-a-pause.md), and the last has checkpoint segments too. The load was 130 to 350 for those four.
+
+| build | seed | nodes | features | episodes | faults | commits | result |
+|---|--:|--:|---|--:|--:|--:|---|
+| before | 62601 | 5 | tier, no-ntp, certs, kip-848, follow, standby | 15 | 51 | 74,315 | passed |
+| before | 62602 | 3 | tier, certs, kip-848 | 19 | 68 | 84,812 | passed |
+| before | 62603 | 4 | no-ntp | 17 | 68 | 86,564 | passed |
+| before | 62604 | 5 | tier, no-ntp, kip-848, follow, standby | 17 | 124 | 65,293 | passed |
+| before | 62605 | 3 | follow, standby | 19 | 62 | 62,816 | passed |
+| after | 62611 | 3 | tier, no-ntp, certs, kip-848, follow, standby | 16 | 54 | 64,446 | passed |
+| after | 62612 | 4 | kip-848, follow, standby | 11 | 43 | 73,648 | **failed:** F |
+| after | 62613 | 5 | no-ntp | 16 | 94 | 59,645 | passed |
+| after | 62614 | 3 | tier, no-ntp, certs, follow, standby | 19 | 52 | 72,687 | passed |
+| after | 62615 | 4 | follow, standby | 15 | 99 | 65,547 | **failed:** G |
+| after | 62616 | 5 | follow, standby | 18 | 113 | 131,065 | passed |
+| after | 62617 | 3 | tier, certs, follow | 24 | 68 | 225,629 | passed |
+| after | 62618 | 4 | tier, no-ntp, certs, kip-848, follow, standby | 21 | 104 | 117,866 | passed |
+| rewritten, 1 | 72001 | 4 | follow; 60 s of `clocks` alone | 6 | 41 | 40,910 | passed |
+| rewritten, 1 | 72002 | 4 | tier, no-ntp, certs, kip-848, follow, standby | 0 | 0 | 30,377 | **failed:** B |
+| rewritten, 2 | 72003 | 5 | tier, no-ntp, follow | 11 | 54 | 92,039 | **failed:** D |
+| rewritten, 2 | 72004 | 3 | no-ntp, certs, kip-848, follow, standby | 14 | 35 | 69,591 | passed |
+| rewritten, 3 | 72005 | 4 | no-ntp, certs, follow, standby | 17 | 74 | 72,281 | passed |
+| rewritten, 3 | 72006 | 5 | tier, no-ntp, follow, standby | 21 | 103 | 79,369 | passed |
+| rewritten, 4 | 72011 | 4 | tier, no-ntp | 17 | 49 | 46,599 | passed |
+| rewritten, 4 | 72012 | 5 | kip-848 | 11 | 71 | 36,833 | passed |
+| rewritten, 4 | 72013 | 3 | no-ntp, kip-848, follow, standby | 14 | 50 | 94,608 | passed |
+| rewritten, 4 | 72014 | 4 | tier, certs, kip-848, follow | 0 | 0 | 31,293 | **failed:** B |
+| rewritten, 4 | 72015 | 5 | tier, certs, kip-848, follow, standby; `trust-disk`, then 100 s | 6 | 50 | 53,851 | **failed:** D |
+| rewritten, 4 | 62612 | 4 | kip-848, follow, standby | 5 | 21 | 58,115 | passed |
+
+- **F, `restore-fails`.** A restore waited for `accept-clocks`, although the run had NTP. Its cut fell in an episode in which two of four clocks were 5 s off, and [the manual](../../docs/clocks.md#when-the-time-is-not-known) then asks for the command. So the check was wrong.
+  It now gives the command if the cut fell between the moment at which at most half of the clocks were left right and the end of that episode. Any other restore must still need none. Seed 72001 met that case and passed. The second run of 62612 did not meet it.
+- **G, `crash`.** The shell that had started the run sent a node `SIGHUP`.
+- **B is no new fault.** Side by side on the starved machine, with no faults, `follow` stored its first base after 37, 50 and 92 s with the fourth rewritten build. A build from before the rewrite took 101 s once, and failed once.
+  In an earlier pairing the rewritten build took 77 s and then failed, and an optimized build from before took 10, 33 and 59 s. Each name that a probe creates spoils the cut that is being taken.
+- **D** again had a tier. The nodes' logs show the stream reach its quota and fall below it again and again.
