@@ -84,7 +84,8 @@ pub trait File: Debug + Send + Sync {
     fn allocate(&self, range: Range<u64>) -> Result<()>;
 
     /// Makes the whole file read as zeroes, without writing them, and keeps its blocks. Like a write, that
-    /// is durable once the file is synced. Returns false if the file system cannot do it.
+    /// is durable once the file is synced. Returns false if the file system cannot do it, or if the file has
+    /// a second name.
     fn blank(&self) -> Result<bool>;
 
     /// Fills `buffer`, unless the file ends first. Returns how many bytes were read.

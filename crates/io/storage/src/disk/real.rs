@@ -265,7 +265,9 @@ impl File for RealFile {
     }
 
     fn blank(&self) -> Result<bool> {
-        self.fallocate(0..self.size()?.max(1), true)
+        let metadata = self.cached.metadata().map_err(|it| Error::reading(&self.path, 0, it))?;
+        // A file that has another name is not ours to blank.
+        Ok(metadata.nlink() <= 1 && self.fallocate(0..metadata.len().max(1), true)?)
     }
 
     fn shorten_gradually(&self, size: u64) -> Result<()> {

@@ -66,6 +66,19 @@ fn a_reader_and_a_preallocator_run_beside_the_flushes() {
 }
 
 #[test]
+fn a_file_that_has_another_name_is_not_blanked() {
+    let root = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(root.path()).unwrap();
+    let file = disk.create("segment").unwrap();
+    file.write_at(0, b"events").unwrap();
+    std::fs::hard_link(root.path().join("segment"), root.path().join("archive")).unwrap();
+
+    let is_blank = file.blank().unwrap();
+    assert_eq!(std::fs::read(root.path().join("archive")).unwrap(), b"events");
+    assert!(!is_blank);
+}
+
+#[test]
 fn a_large_file_is_freed_in_steps_unless_it_has_another_name() {
     const BYTES: u64 = 5 << 20;
     let root = tempfile::tempdir().unwrap();
