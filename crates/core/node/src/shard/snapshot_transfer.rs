@@ -468,4 +468,33 @@ mod tests {
         }
         assert_eq!(Vec::from_iter(transfer.early.into_keys().map(|it| it.0)), [20, 30]);
     }
+
+    /// The sender read one chunk before a promotion made its base longer, and the other after that.
+    #[test]
+    fn an_early_chunk_of_the_base_does_not_follow_one_that_ends_among_the_segments() {
+        const BASE: u64 = 1;
+        const SEGMENTS: u64 = 2;
+        let state = &mut worker_state(WorkerId(1));
+        let incarnation = state.config.incarnation;
+        let at = |file, offset| TransferCursor {
+            incarnation,
+            cursor: CheckpointCursor { file, offset },
+        };
+        let cx = &mut Context { now: NOW, state, effects: &mut Vec::new() };
+        for (late_end, reached) in
+            [(at(BASE, 20), at(BASE, 30)), (at(SEGMENTS, 20), at(SEGMENTS, 20))]
+        {
+            let (sender, throttle) = (NodeId(2), &mut TransferThrottle::default());
+            let mut transfer = SnapshotTransfer {
+                sender: Some(sender),
+                cursor: Some(at(BASE, 10)),
+                ..SnapshotTransfer::new(RaftGroupId(0), cx)
+            };
+            for (from, next) in [(at(BASE, 20), at(BASE, 30)), (at(BASE, 10), late_end)] {
+                let chunk = TransferMessage::Chunk { from: Some(from), blocks: Vec::new(), next };
+                transfer.receive(sender, chunk, LogIndex(1), throttle, cx);
+            }
+            assert_eq!(transfer.cursor, Some(reached));
+        }
+    }
 }

@@ -13,8 +13,12 @@ const PAUSE: Duration = Duration::from_millis(20);
 
 /// Every host has the lasting rows.
 fn story() -> Judgement<Story> {
+    story_with_window(1, 0)
+}
+
+fn story_with_window(transfer_window_slices: usize, seed: u64) -> Judgement<Story> {
     let shape = Shape { reuses_files: true, slice_bytes: 4000, ..Story::shape(1) };
-    let mut story = Story::shaped(shape, 0)?;
+    let mut story = Story::shaped(Shape { transfer_window_slices, ..shape }, seed)?;
     story.write(ROWS)?;
     Ok(story)
 }
@@ -78,6 +82,32 @@ fn a_follower_catches_up_from_files_whose_first_segments_are_gone() -> Judgement
     story.world.run_for(2 * TTL)?;
     story.run_until("B is whole", Story::b_is_whole)?;
     story.b_can_stand_in()
+}
+
+/// The last rows are deleted one by one, so their tombstones are in the base and in the segments.
+#[test]
+fn a_window_of_chunks_crosses_segments_though_they_are_lost_repeated_and_late() -> Judgement {
+    const DELETED: usize = 4;
+    (0..6).try_for_each(|seed| {
+        let mut story = story_with_window(24, seed)?;
+        let Story { b, c, .. } = story;
+        story.world.cluster.kill(b);
+        for row in ROWS - DELETED..ROWS {
+            churn_until_dropped(&mut story, c)?;
+            assert!(matches!(story.try_to_delete(row..row + 1)?, Response::Final(Ok(_))));
+        }
+        story.world.cluster.start(b);
+        let conditions = &mut story.world.cluster.network.conditions;
+        (conditions.loss_percent, conditions.repeat_percent) = (2, 10);
+        (conditions.straggler_percent, conditions.latency_micros) = (2, 50..8000);
+        story.world.run_for(2 * TTL)?;
+        story.run_until("B has only the lasting rows", |story| {
+            let replica = story.replica(b);
+            !replica.restoring && replica.keys as usize == ROWS - DELETED
+        })?;
+        story.world.cluster.network.heal();
+        story.world.recover_and_judge()
+    })
 }
 
 #[test]
