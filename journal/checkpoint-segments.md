@@ -81,3 +81,11 @@ The old build was rewriting at the limit of a node that is not busy. By our sums
 - If between a 32nd and a third of the rows last, the files stay near the size that calls for a rewrite. Before, they grew to that and shrank again, so a restart now reads more on average, and no more at worst.
 - A rewrite, as after a snapshot, puts the short-lived rows of that moment into the base. With no lasting rows, that and the segments can pass the limit, so such a group is still rewritten.
 - The log's trailers take 4% of it, and cannot shrink without a weaker checksum.
+
+## A second reading
+
+It found no fault in the segments. Six writers kept a model of rows, events and request IDs, while they overwrote and deleted lasting rows, gave them TTLs and took those away.
+One node or three began as the last release, each on an ext4 of its own, which was shut down with no flush as a power cut. After each cut, all was compared.
+
+The model held through the upgrade, damaged and deleted segments, a node that was away, a disk that another writer filled, a tmpfs, incremental backups, and a restore to other Raft groups.
+The four runs reused about 2,000 segments. A standby and clocks that are set back were not tried on real nodes, and the promise checker damages only bases.

@@ -62,3 +62,8 @@ A reader may still have the old file open, and two partitions can have the same 
 
 Each file's sync still takes four operations of the device: the events, the extent tree, the flush and the index. That is about 350 µs, and three fifths of the cost.
 Only rarer checkpoints would lessen it, or [files that partitions share](events-written-once.md). Writing the index less often would let damage cost more events after a crash, so it was not tried.
+
+## A second reading
+
+- **A reuse blanked a file that had a second hard link,** which a deletion had always left whole. Such a file is now only deleted.
+- **Real power cuts lost nothing.** The runs of [checkpoint-segments.md](checkpoint-segments.md#a-second-reading) reused about 7,000 event files on ext4, and compared the newest 5 MiB of each partition after each cut.
