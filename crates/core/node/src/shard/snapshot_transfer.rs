@@ -303,8 +303,10 @@ impl SnapshotTransfer {
                     self.cursor = Some(next);
                     if blocks.iter().any(|block| self.load(block, throttle, cx) >= Some(index)) {
                         cx.state.transfer_stats.finished += 1;
-                        let tried = std::mem::take(&mut self.tried);
-                        let next = Self { tries: self.tries, tried, ..Self::new(self.id, cx) };
+                        // If the state is refused, `try_another` must know whom to pass over.
+                        let (tries, tried) = (self.tries, std::mem::take(&mut self.tried));
+                        let next =
+                            Self { tries, tried, sender: self.sender, ..Self::new(self.id, cx) };
                         return std::mem::replace(self, next).loader.finish();
                     }
                     // The sender's base may have grown over offsets that its segments had.
