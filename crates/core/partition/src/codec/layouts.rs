@@ -1,4 +1,4 @@
-//! The order of the fields, and the numbers of the common variants, of each type that has a [`Codec`].
+//! The order of the fields, and the numbers of the common variants, of each type that has a [`super::Codec`].
 
 use kore_model::{
     EventOffset, FinalOutcome, NodeId, Offset, PartitionId, RaftGroupId, Receipt, Row, StreamId,

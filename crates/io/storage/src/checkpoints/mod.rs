@@ -136,7 +136,8 @@ impl Checkpoints {
     }
 
     /// Durably saves the cluster map, unless one as new has been saved since the store was opened.
-    /// Call it before completing a checkpoint. After [`Error::Full`], make the same call again.
+    /// Call it before completing a checkpoint. After [`crate::Error::Full`], make the same call
+    /// again.
     pub fn save_map(&self, version: u64, encode: impl FnOnce() -> Vec<u8>) -> Result<()> {
         let mut saved = self.map_version.lock();
         if *saved < Some(version) {
