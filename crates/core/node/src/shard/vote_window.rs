@@ -10,6 +10,7 @@
 //! - One stall limits nothing either, because its late votes all arrive in one period.
 //! - Time on the network does not make a vote late. Most packets are those of clients, so a smaller
 //!   window would not shorten its queues, and the retries of refused batches would lengthen them.
+//! - Nor does a vote's sync, if our own disk is as slow. The admission queue keeps a disk's queue short.
 //! - If votes stay late at the smallest window, the network or the disks are just that slow. That
 //!   wait is then taken as normal.
 
@@ -51,6 +52,8 @@ pub(super) struct VoteWindow {
     period_end: Instant,
     votes: u32,
     waited: Duration,
+    /// The longest that a write to our own log has waited in this period.
+    disk_wait: Duration,
 }
 
 impl VoteWindow {
@@ -62,6 +65,10 @@ impl VoteWindow {
         self.network_wait = NETWORK_WAIT_MAX.min(ROUND_TRIPS * round_trip);
     }
 
+    pub fn note_disk_wait(&mut self, wait: Duration) {
+        self.disk_wait = self.disk_wait.max(wait);
+    }
+
     /// Counts a vote that came `wait` after its Prepare was first sent.
     pub fn on_vote(&mut self, wait: Duration, in_flight: usize, now: Instant) {
         if now >= self.period_end {
@@ -69,6 +76,7 @@ impl VoteWindow {
                 self.end_period(self.waited / self.votes, in_flight, now);
             }
             (self.period_end, self.votes, self.waited) = (now + PERIOD, 0, Duration::ZERO);
+            self.disk_wait = Duration::ZERO;
         }
         (self.votes, self.waited) = (self.votes + 1, self.waited + wait);
     }
@@ -76,7 +84,9 @@ impl VoteWindow {
     fn end_period(&mut self, mean_wait: Duration, in_flight: usize, now: Instant) {
         let applies = now < self.applies_until;
         let late_after = if applies { TARGET } else { LATE_AFTER };
-        let limit = (late_after + self.network_wait).max(2 * self.normal_wait);
+        // A vote waits for the slower of two disks, so for somewhat longer than ours has taken.
+        let on_disks = NETWORK_WAIT_MAX.min(self.disk_wait * 3 / 2);
+        let limit = (late_after + self.network_wait).max(on_disks).max(2 * self.normal_wait);
         if mean_wait <= limit {
             // A late period after one that was nearly late is a queue that grows, and no stall. If
             // we waited for another, its votes could time out.
@@ -158,6 +168,20 @@ mod tests {
                 window.has_room(IN_FLIGHT, now)
             });
             assert!(is_lifted, "with votes that take {wait:?}, it stays at {}", window.size);
+        }
+    }
+
+    #[test]
+    fn votes_that_are_as_slow_as_our_disk_shrink_no_window_and_let_one_grow_back() {
+        for wait in [60, 80, 200].map(Duration::from_millis) {
+            let mut window = VoteWindow::default();
+            let has_room = |window: &mut VoteWindow, period| {
+                window.note_disk_wait(wait);
+                vote(window, period..period + 1, wait)
+            };
+            assert!((0..20).all(|period| has_room(&mut window, period)));
+            assert!(!vote(&mut window, 20..24, SLOW));
+            assert!((24..36).any(|period| has_room(&mut window, period)), "at {wait:?}");
         }
     }
 
