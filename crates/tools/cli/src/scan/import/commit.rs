@@ -10,7 +10,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_client::{Client, Error};
 use kore_import::{Cause, Row};
-use kore_model::{AbortReason, Batch, Expect, Mutation, Outcome, WriteResult, limits};
+use kore_model::{
+    AbortReason, Batch, Expect, Mutation, NotAttempted, Outcome, WriteResult, limits,
+};
 
 use super::Imported;
 
@@ -21,6 +23,8 @@ const ROUNDING: Duration = Duration::from_millis(2);
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 /// How often the rows of one batch are put again before the import gives up correcting.
 const CORRECTIONS_MAX: usize = 10;
+/// How long one batch is sent again while the cluster is too busy for it.
+const BUSY_WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// A row to put, and what its key must hold.
 type Put = (Row, Option<Expect>);
@@ -130,6 +134,7 @@ impl Committer {
 /// Commits rows of one partition. It first takes out those whose keys hold something unexpected. Returns
 /// the rows that may now expire too late, each with the version that it got.
 async fn one(client: &Client, puts: &mut Vec<Put>) -> Result<Vec<Put>, Error> {
+    let began = Instant::now();
     while !puts.is_empty() {
         let sent = SystemTime::now();
         let abort = match client.commit_outcome(batch_of(client, puts, sent)).await {
@@ -144,6 +149,12 @@ async fn one(client: &Client, puts: &mut Vec<Put>) -> Result<Vec<Put>, Error> {
                 return Ok(puts.iter().zip(receipt.writes).filter_map(late).collect());
             }
             Outcome::Aborted(abort) => abort,
+            Outcome::NotAttempted(NotAttempted::Busy { retry_after })
+                if began.elapsed() + retry_after < BUSY_WAIT_MAX =>
+            {
+                tokio::time::sleep(retry_after).await;
+                continue;
+            }
             Outcome::NotAttempted(why) => return Err(why.into()),
             Outcome::Unknown(why) => return Err(why.into()),
         };
