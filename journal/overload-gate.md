@@ -72,6 +72,19 @@ On the earlier build, after the load fell from 50,000 to 10,000, one update in t
 - **A lower share does not empty every queue.** With 300 ms added to each sync, batches wait for the log however few they are. Offered 12,000, the cluster committed 1,500 a second, nearly all in the first, and the share could not have risen again. With no gate it committed 2,200.
   So a wait within twice a slow disk's own now counts for nothing, and is not refused. That rule was tested only against a model.
 
+## What a second reader found
+
+These are single runs on three to six cores of a host with a load of 100 to 190. The figures with and without a fix are from builds with debug assertions.
+
+- **Bulk loads failed.** Twelve processes each fired 2,500 batches at once. Their backlog left the sockets slowly, so it still grew after 0.5 s, and 39 to 74% failed as busy in the three processes sampled. One process alone was not refused.
+  Now growth must last 3 s while most calls come behind 100 unanswered ones on their connection, and none failed. The node decides that, so it holds for every library. A backlog that outlasts 3 s is refused, as it was before the gate.
+  Having the libraries retry was rejected: under a lasting overload, commits would take seconds.
+- **A slow disk closed the gate on a load that the cluster could carry.** The vote window took the syncs for a queue, and shrank until it had learnt their length. Its limit is now at least 1.5 times the wait for the leader's own disk.
+  Of 10,500 updates in 7 s, 4,861 had failed with syncs of 100 ms, and now none did. With 60 ms it was 4,778 and 622. With 38 ms it was 748 and 1,788, so **that range is not mended.** The old limiters failed there too.
+  With 300 ms, batches start only while the log is idle, and the cluster still commits a few hundred a second.
+- **An import stopped at the first refusal.** It now sends the batch again, for up to a minute.
+- **These held:** one process that fires 100,000 puts, or has 6,000 callers in a loop, and a leader's death at 10,000 updates a second, were refused nothing. By reading, no library calls a batch that may have run "not attempted", and no refusal makes a dead letter.
+
 ## Options that were not built
 
 | option | |

@@ -339,7 +339,7 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 
 ## AG. Overload and speed
 
-236. Under lasting overload a node refuses reads first and batches last. A backlog that drains is refused nothing. If it still grows after half a second, the groups concerned take only a share of the gets and batches that need them, from every client alike. Heartbeats, offset commits and an operator's calls have no share. The queue is fair between partitions. *(api, Overload; architecture, Overload; limits, Waits and queues)*
+236. Under lasting overload a node refuses reads first and batches last. A backlog that drains is refused nothing. If it still grows after half a second, or three for a bulk load, the groups concerned take only a share of the gets and batches that need them, from every client alike. Heartbeats, offset commits and an operator's calls have no share. The queue is fair between partitions. *(api, Overload; architecture, Overload; limits, Waits and queues)*
 237. The libraries send a repeat of a failed call only as fast as the cluster answers, or ten a second. A repeat that gets no turn fails as `busy`, unsent, and new calls never wait for repeats. *(api, opening)*
 238. A busy shard cannot make its node look dead. A nearly full network does not make a cluster refuse most batches, or pass leaders from one busy node to the next. *(architecture, Threads; CHANGELOG, What you will notice)*
 239. Batches that all write one key at their home do not wait for each other. A hot home's remote coordinators change no outcome, and if one dies its intents are asked about within half a second. *(commit, The path and A hot home; protocol, Optional: hot homes)*

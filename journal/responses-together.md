@@ -56,7 +56,7 @@ Side by side at 3,500 a second, the median was lower after the changes in five p
 
 A client that is shared by the threads of a runtime may now have all its links read by one task, where each had its own. Its responses always took one lock, but TLS and decoding ran in parallel. That case was not timed.
 
-The verifier finds a lost or wrong event up to a second later. It makes the same checks.
+The verifier finds a lost or wrong event up to a second later. It makes the same checks. A second reader saw it catch all four of `--plant`'s faults. A run that refused two thirds of its updates missed one, presumably because the spoilt batch was refused.
 
 ## Naps
 

@@ -12,6 +12,9 @@ use kore_partition::{RequestIdPart, RowKey};
 
 use crate::snapshot_job::SnapshotJob;
 
+/// A connection with this many unanswered calls has a backlog of its own making.
+const BULK_DEPTH: usize = 100;
+
 /// A request that has been validated, with its names resolved and its Raft group chosen.
 #[derive(Debug)]
 pub struct Job {
@@ -22,6 +25,8 @@ pub struct Job {
     /// Whether a consumer-group coordinator sent it. Only metrics read this, when the job first
     /// reaches a worker.
     pub(crate) is_from_coordinator: bool,
+    /// Whether it is part of a bulk load: its client sent it behind many calls that are still unanswered.
+    pub(crate) is_bulk: bool,
 }
 
 /// What a [`Job`] asks for, by which metrics tell requests apart.
@@ -194,7 +199,7 @@ impl Job {
         batch: &Batch,
     ) -> Self {
         let body = JobBody::Batch(BatchPlan::of_groups(group, partition, batch));
-        Self { group: group.into(), partition, body, is_from_coordinator: true }
+        Self { group: group.into(), partition, body, is_from_coordinator: true, is_bulk: false }
     }
 
     /// Reads a page of the rows of consumer groups, which no client may name.
@@ -228,6 +233,12 @@ impl Job {
             }
             other => other,
         };
+        self
+    }
+
+    /// Notes how many calls on the job's connection were unanswered when it came.
+    pub fn behind(mut self, unanswered: usize) -> Self {
+        self.is_bulk = unanswered >= BULK_DEPTH;
         self
     }
 
@@ -265,7 +276,7 @@ impl Job {
 
     pub(crate) fn for_partition(layout: Layout, partition: PartitionId, body: JobBody) -> Self {
         let group = layout.group_of(partition).into();
-        Self { group, partition, body, is_from_coordinator: false }
+        Self { group, partition, body, is_from_coordinator: false, is_bulk: false }
     }
 
     /// Proposes a change of cluster metadata to the control group.
@@ -275,6 +286,7 @@ impl Job {
             partition: PartitionId::default(),
             body: JobBody::AlterCluster(proposal),
             is_from_coordinator: false,
+            is_bulk: false,
         }
     }
 

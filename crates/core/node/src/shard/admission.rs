@@ -87,9 +87,11 @@ impl AdmissionQueue {
         &mut self,
         to: PartitionId,
         request: QueuedRequest,
+        is_bulk: bool,
         replicas: &ReplicaTable,
         cx: &mut Context,
     ) -> Option<QueuedRequest> {
+        self.gate.note_arrival(is_bulk);
         let key = QueueKey {
             partition: to,
             is_read: matches!(

@@ -262,7 +262,7 @@ impl Shard {
                 // A follower's job skips the queue, so that the client is redirected at once.
                 let leads = self.replicas.get(id).is_some_and(|replica| replica.raft.is_leader());
                 let due = if leads {
-                    self.admission.offer(job.partition, request, &self.replicas, cx)
+                    self.admission.offer(job.partition, request, job.is_bulk, &self.replicas, cx)
                 } else {
                     Some(request)
                 };

@@ -95,7 +95,7 @@ impl Api {
         match route {
             Ok(Route::Worker { job, deadline }) => {
                 let reply_to = ReplyTo::Pipeline { sink, correlation_id };
-                return Some(Submission { job, cost, deadline, reply_to });
+                return Some(Submission { job: job.behind(unanswered), cost, deadline, reply_to });
             }
             Ok(Route::Task(call, permit)) => {
                 let (api, principal) = (self.clone(), principal.clone());

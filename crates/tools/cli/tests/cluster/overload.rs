@@ -1,5 +1,7 @@
 //! A node that cannot keep up refuses the excess, and says so in the way of each protocol.
 
+use std::time::{Duration, Instant};
+
 use kore_local::Options;
 use kore_model::{Batch, Request};
 use kore_wire::{Call, CallOptions, framed};
@@ -40,8 +42,11 @@ async fn an_overloaded_node_slows_every_protocol_and_still_serves_operators_and_
             .throttle_time_ms
     };
     assert_eq!(throttle_ms().await, 0);
+    let began = Instant::now();
     let mut floods = JoinSet::from_iter((0..2).map(|_| flood(kore.nodes.address(0).into())));
 
+    until("the gate closes", async || http.metric("kore_admitted_ratio").await < 1.0).await;
+    assert!(began.elapsed() > Duration::from_millis(2500), "a bulk load was refused too soon");
     until("the share falls", async || http.metric("kore_admitted_ratio").await < 0.3).await;
     until("HTTP says to retry later", async || {
         let answer = http.get(&format!("/v1/tables/{TABLE}/keys/k")).await;
@@ -54,6 +59,10 @@ async fn an_overloaded_node_slows_every_protocol_and_still_serves_operators_and_
     let mut consumer = kore.client.consumer("ledger", STREAM).join().await.unwrap();
     while consumer.poll().await.unwrap().is_empty() {}
     consumer.commit(Batch::new().put(key("posted"), "1")).await.unwrap();
+
+    for _ in 0..5 {
+        kore.feed(&format!("table import {TABLE} -"), b"key,value\nimported,1\n").text();
+    }
 
     floods.shutdown().await;
     until("the share is whole again", async || http.metric("kore_admitted_ratio").await == 1.0)

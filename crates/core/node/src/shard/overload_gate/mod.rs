@@ -7,6 +7,8 @@
 //! - A backlog that drains is no overload, however large. So the gate closes only if the work that is
 //!   outstanding still grows after half a second, or a long wait has stood for three. A shard that has a long
 //!   wait while its peers are overloaded needs no more proof: their refusals may be what keeps it from growing.
+//! - A bulk load also grows the backlog, for as long as it takes to arrive, and would rather wait than fail.
+//!   So while most requests come from such loads, growth too must last for three seconds.
 //! - Requests that wait for a disk, a network or a quorum are no backlog, unless they keep others from starting.
 //! - Once it has closed, the share follows the wait's distance from a target, and the wait's trend, as in
 //!   PIE (RFC 8033). Only a wait that a lower share would shorten counts, or it would hold the share down.
@@ -56,6 +58,8 @@ pub(super) struct OverloadGate {
     period: Period,
     last_wait: Duration,
     others_limited_until: Instant,
+    /// A bulk load's backlog outlasts its arrival.
+    bulk_until: Instant,
     state: State,
 }
 
@@ -63,6 +67,8 @@ pub(super) struct OverloadGate {
 #[derive(Debug, Default)]
 struct Period {
     began: Instant,
+    /// How many more of the new requests were part of a bulk load than were not.
+    bulk_majority: i64,
     started: u64,
     messages: u64,
     /// Requests that left the queue without starting.
@@ -118,6 +124,10 @@ impl OverloadGate {
         period.least = Some(period.least.map_or(ours, |it| (it.0.min(ours.0), it.1.min(ours.1))));
     }
 
+    pub fn note_arrival(&mut self, is_bulk: bool) {
+        self.period.bulk_majority += if is_bulk { 1 } else { -1 };
+    }
+
     pub fn note_dropped(&mut self) {
         self.period.dropped += 1;
     }
@@ -156,12 +166,17 @@ impl OverloadGate {
         let queued = if period.is_queue_excused { 0 } else { queued };
         let wait = span.mul_f64(ratio(queued, period.started) + ratio(messages, period.messages));
         let last_wait = std::mem::replace(&mut self.last_wait, wait);
+        if period.bulk_majority > 0 {
+            self.bulk_until = now + STANDING_FOR;
+        }
+        let is_bulk = now < self.bulk_until;
+        let grace = if is_bulk { STANDING_FOR } else { GRACE };
 
         if let State::Open(congestion) = &mut self.state {
             if wait <= TARGET {
                 congestion.ease(span);
-            } else if congestion.is_overload(&period, span, wait, outstanding() as u64)
-                || (wait >= LONG_WAIT / 2 && now < self.others_limited_until)
+            } else if congestion.is_overload(&period, span, wait, grace, outstanding() as u64)
+                || (!is_bulk && wait >= LONG_WAIT / 2 && now < self.others_limited_until)
             {
                 rare!("a shard was overloaded");
                 self.state = State::Closed(Regulator {
@@ -218,6 +233,7 @@ impl Congestion {
         period: &Period,
         span: Duration,
         wait: Duration,
+        grace: Duration,
         outstanding: u64,
     ) -> bool {
         self.dropped += period.dropped;
@@ -230,7 +246,7 @@ impl Congestion {
         self.standing_for += span;
         self.lasted += counted;
         self.growing_for += counted * is_growing.into();
-        (is_growing && self.lasted >= GRACE && self.growing_for >= GROWING_FOR)
+        (is_growing && self.lasted >= grace && self.growing_for >= GROWING_FOR)
             || (self.standing_for >= STANDING_FOR && wait >= LONG_WAIT)
     }
 }

@@ -12,6 +12,8 @@ struct Shard {
     in_flight: usize,
     started: usize,
     refused: usize,
+    /// How many of every three requests are part of a bulk load.
+    bulk_thirds: usize,
 }
 
 impl Shard {
@@ -20,6 +22,7 @@ impl Shard {
         for _ in 0..millis {
             let share = self.gate.share().unwrap_or(Share::ALL);
             let admitted = offered * usize::from(share.0) / 1000;
+            (0..admitted).for_each(|it| self.gate.note_arrival(it % 3 < self.bulk_thirds));
             let started = capacity.min(self.queued + admitted);
             self.queued = self.queued + admitted - started;
             (self.started, self.refused) =
@@ -72,6 +75,21 @@ fn fourfold_bursts_at_half_of_capacity_are_refused_nothing() {
         shard.run(900, 50, CAPACITY);
     }
     assert_eq!(shard.refused, 0);
+}
+
+#[test]
+fn a_bulk_load_is_left_to_drain_unless_it_lasts_or_is_the_smaller_part() {
+    let mut shard = Shard { bulk_thirds: 2, ..Shard::default() };
+    shard.run(1200, 200, CAPACITY);
+    shard.gate.note_others_share(Instant(1000 * shard.millis), Share(500));
+    shard.run(1300, 0, CAPACITY);
+    assert_eq!((shard.refused, shard.queued), (0, 0));
+
+    for (bulk_thirds, millis) in [(3, 3200), (1, 700)] {
+        let mut shard = Shard { bulk_thirds, ..Shard::default() };
+        shard.run(millis, 200, CAPACITY);
+        assert!(shard.refused > 0);
+    }
 }
 
 #[test]
