@@ -24,6 +24,7 @@ These are single verified runs of 8 s after 6, in memory, on 32 cores of a Zen 3
 | | **5** | **48** | **12** | 250; 450 | 9.6 / 20.8 | 75 |
 
 Fewer shards save as much CPU as a longer period, and cost no latency. Before the lean path, five saturated sooner than six, and four failed at 140,000.
+The rule at first rounded down. That left four shards beside twelve of the generator's threads, and those committed only 161,000 a second.
 A node with a machine to itself was not measured, so its default stays.
 
 ## The number of groups

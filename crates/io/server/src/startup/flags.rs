@@ -324,7 +324,8 @@ impl ServeArgs {
         let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
         let cores = shards.map_or(most_cores, NonZero::get);
         // Each node on a host brings its own flusher and other threads. See `journal/fewer-shards.md`.
-        let share = if nodes_here > 1 { 3 * all_cores / 4 / nodes_here } else { most_cores };
+        let share =
+            if nodes_here > 1 { (3 * all_cores).div_ceil(4) / nodes_here } else { most_cores };
         let shards = shards.map_or(share.clamp(1, SHARDS_MAX), NonZero::get);
         let min_threads = self.min_threads.or(file.min_threads).map(NonZero::get);
         let min_threads = min_threads.unwrap_or(if shard_cores.is_empty() { 1 } else { shards });
