@@ -79,6 +79,7 @@ These are single runs on three to six cores of a host with a load of 100 to 190.
 - **Bulk loads failed.** Twelve processes each fired 2,500 batches at once. Their backlog left the sockets slowly, so it still grew after 0.5 s, and 39 to 74% failed as busy in the three processes sampled. One process alone was not refused.
   Now growth must last 3 s while most calls come behind 100 unanswered ones on their connection, and none failed. The node decides that, so it holds for every library. A backlog that outlasts 3 s is refused, as it was before the gate.
   Having the libraries retry was rejected: under a lasting overload, commits would take seconds.
+  Overloaded by 600 clients, the gate still closed within the first second in eight runs of nine. In the other, with a late generator, that second had a p99 of 4.2 s, and the cause was not found.
 - **A slow disk closed the gate on a load that the cluster could carry.** The vote window took the syncs for a queue, and shrank until it had learnt their length. Its limit is now at least 1.5 times the wait for the leader's own disk.
   Of 10,500 updates in 7 s, 4,861 had failed with syncs of 100 ms, and now none did. With 60 ms it was 4,778 and 622. With 38 ms it was 748 and 1,788, so **that range is not mended.** The old limiters failed there too.
   With 300 ms, batches start only while the log is idle, and the cluster still commits a few hundred a second.
