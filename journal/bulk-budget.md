@@ -18,9 +18,9 @@ In [the fleet's rig](../xtask/fleet/README.md), `crowd` failed 3,404 of 16,000 u
 
 ## How it works
 
-[`BulkRate`](../crates/core/node/src/bulk/rate.rs) takes a sample every 100 ms. The *queue* is the shortest round trip, less the least of the last ten seconds.
+[`BulkRate`](../crates/core/node/src/bulk/rate.rs) takes a sample every 100 ms. Each neighbour's round trip is compared with its least of the last ten seconds, and the *queue* is the smallest rise.
 
-- **A busy host is not a full link.** Twice the lateness of the system worker's own timer is taken off. Delay that every neighbour has too is tolerated, up to 25 ms.
+- **A busy host is not a full link.** Twice the lateness of the system worker's timer is taken off: its own, or the least that any neighbour reports. Delay that every neighbour has too is tolerated, up to 25 ms.
 - **A queue of 8 ms that stands for three samples cuts the limit** by a tenth to a half, so as to drain it in 0.4 s. The limit returns quickly to 85% of the rate that caused the queue, and probes from there.
 - **Nobody starves.** The limit is at least 2 MB/s, no sender waits for over half a second, and under 4 KiB is not bulk.
 - **Senders take turns in order,** with pages that shrink as more of them wait. A turn is a place in a count of bytes. A fair lock would have been shorter, but a consumer that stalls while it is handed the lock would stop all the others.
@@ -44,8 +44,23 @@ The first controller cut at two samples over 5 ms. It failed no update, but it h
 On loopback, with a load average of 150 on 32 cores, no node set a limit or made a sender wait in two runs of 28 s. In one, twenty groups took 30 MB/s from each node. The other was overloaded, and most of its updates failed.
 The main job at full rate was not run.
 
+## What a second reading found
+
+Three delays that were no queue cut the limit to its floor, on links that were nearly idle. Each cell is one run on three nodes with twenty groups, and gives the consumers' p99. Every answer was verified.
+
+| what happened | before | now | the change |
+|---|--:|--:|---|
+| The neighbour at 4 ms died, and the other was at 34 ms. | 10.3 s | 0.4 s | Each neighbour has its own least round trip. |
+| Every round trip rose from 4 to 44 ms, under load. | 10.8 s | 0.9 s | A delay that is level after a second, though the node has sent less than before it, is a longer route. Being level is not enough: a small buffer stays full while the sockets empty after a burst. |
+| On loopback, one neighbour was dead, and the other ran for 10 ms in every 90. | 7.1 s | 0.4 s | Heartbeats carry the sender's lateness. |
+
+A node that heard no neighbour also kept its limit for ever. It now loses it after ten seconds.
+
+**What held.** Twenty-four `kcat` consumers shared links of 12 MB/s through the hot leader's power cut, with large and small limits on a fetch. All kept moving, and each read all 2,495 events once and in order.
+
 ## What is left
 
+- A node that hears one neighbour cannot tell whose link has the queue. With a third node dead, an idle link's limit fell to 2 MB/s beside a full one, and readers were 2.3 s late.
 - The limit is on bytes. A link that commits fill with packets is helped only by [shedding leaders](spreading-leaders.md).
 - Scans and backups have limits of their own, and are not counted.
 - A cluster of one node has no heartbeats, and so no limit.

@@ -101,6 +101,14 @@ mod tests {
     }
 
     #[test]
+    fn a_cut_keeps_nobody_waiting_past_half_a_second() {
+        let mut queue = queue_of(1_000_000);
+        let [_, turn] = [0; 2].map(|_| queue.ask(100_000, START));
+        queue.set_limit(Some(1000), START);
+        assert_eq!(queue.wait(turn, START), WAIT_MAX);
+    }
+
+    #[test]
     fn nobody_waits_for_over_half_a_second_and_a_crowd_leaves_no_debt() {
         let mut queue = queue_of(1_000_000);
         let turns = Vec::from_iter((0..1000).map(|_| queue.ask(100_000, START)));

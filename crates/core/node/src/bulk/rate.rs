@@ -4,18 +4,23 @@
 //! then cut until the queue drains. It returns quickly to just under the rate that caused the queue,
 //! probes slowly from there, and is lifted once it is far above what is used.
 //!
-//! - Delay that the node's own threads explain is no queue, so a busy host holds nobody back.
+//! - Delay that late threads explain, ours or every neighbour's, is no queue. So a busy host holds
+//!   nobody back.
 //! - Delay that all the neighbours have too is tolerated, up to a point: the network is then slow.
+//! - Each neighbour has a round trip of its own, so the loss of the nearest is no queue.
+//! - A delay that stays level while the node sends less than before is a longer route.
 //! - While most bytes are not bulk, a short queue is more likely of too many packets, which a limit
 //!   would hardly help. The longest tolerance then applies, and the limit grows faster.
 //! - The limit has a floor, so readers always get something.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+
+use kore_model::NodeId;
 
 use crate::message::{LinkDelays, LinkReport};
 
-/// The link's own round trip is the least of this many samples, which is ten seconds' worth.
+/// A neighbour's own round trip is the least of this many samples, which is ten seconds' worth.
 const BASE_SAMPLES: usize = 100;
 /// Delay without bulk is not bulk's, as when a route has changed. Only so many samples are then kept.
 const IDLE_BASE_SAMPLES: usize = 10;
@@ -25,6 +30,8 @@ const TOLERANCE_MAX: Duration = Duration::from_millis(25);
 /// A sample may meet a burst, so a queue counts once it has stood for this many. Two are enough if
 /// both are over [`TOLERANCE_MAX`].
 const STANDING_SAMPLES: u32 = 3;
+/// A delay that cuts have not shortened after this many samples may be a longer route.
+const ROUTE_SAMPLES: u32 = 10;
 /// Rates are averaged over this many samples.
 const RATE_SAMPLES: usize = 3;
 /// A cut aims to drain the queue in this time, and takes between a tenth and half of the rate.
@@ -62,7 +69,8 @@ pub struct LinkTraffic {
 /// The controller. It takes a sample every 100 ms.
 #[derive(Debug, Default)]
 pub struct BulkRate {
-    round_trips: VecDeque<Duration>,
+    /// For each neighbour, one for each sample.
+    round_trips: BTreeMap<NodeId, VecDeque<Option<Duration>>>,
     traffic: VecDeque<LinkTraffic>,
     limit: Option<f64>,
     /// The rate that was in use when the last queue began.
@@ -70,6 +78,8 @@ pub struct BulkRate {
     /// The queue at the last sample, and for how many samples it has been over the tolerance.
     queue: Duration,
     queued_samples: u32,
+    /// By how much the round trips had risen when it had stood for [`STANDING_SAMPLES`].
+    standing_rise: Duration,
     /// Whether the present queue has caused a cut.
     has_cut: bool,
     samples_since_cut: u32,
@@ -94,23 +104,22 @@ impl BulkRate {
     }
 
     pub fn sample(&mut self, traffic: LinkTraffic, delays: LinkDelays) {
-        push_within(&mut self.traffic, traffic, RATE_SAMPLES);
+        push_within(&mut self.traffic, traffic, 2 * ROUTE_SAMPLES as usize);
         let is_holding =
             self.limit.is_some_and(|limit| self.mean(|it| it.bulk_sent) >= 0.9 * limit);
         self.full_for = if is_holding { FULL_SAMPLES } else { self.full_for.saturating_sub(1) };
         self.samples_since_cut = self.samples_since_cut.saturating_add(1);
         let used = self.mean(|it| it.bulk_sent.max(it.bulk_received));
-        // Without a heartbeat, nothing is known of the queue.
-        let Some(round_trip) = delays.round_trip else { return };
         let is_idle = self.limit.is_none() && used <= FLOOR_BYTES_PER_SECOND;
-        push_within(
-            &mut self.round_trips,
-            round_trip,
-            if is_idle { IDLE_BASE_SAMPLES } else { BASE_SAMPLES },
-        );
-        let base = self.round_trips.iter().copied().min().unwrap_or(round_trip);
+        let kept = if is_idle { IDLE_BASE_SAMPLES } else { BASE_SAMPLES };
+        let Some((rise, base)) = self.measure(&delays.round_trips, kept) else {
+            // Without a heartbeat, nothing is known of the queue. But a node that is left alone must
+            // not keep its limit for ever.
+            self.limit.take_if(|_| self.round_trips.is_empty());
+            return;
+        };
         // A round trip waits for a thread at each end.
-        let queue = (round_trip - base).saturating_sub(2 * delays.lateness);
+        let queue = rise.saturating_sub(2 * delays.lateness);
         let shared = delays.neighbours_round_trip.saturating_sub(base);
         let is_minor = 2.0 * used < self.mean(|it| it.sent);
         let least = if is_minor { TOLERANCE_MAX } else { TOLERANCE_MIN };
@@ -118,6 +127,12 @@ impl BulkRate {
         let before = std::mem::replace(&mut self.queue, queue);
         self.queued_samples =
             if queue > tolerance { self.queued_samples.saturating_add(1) } else { 0 };
+        if self.queued_samples == STANDING_SAMPLES {
+            self.standing_rise = rise;
+        } else if self.queued_samples == ROUTE_SAMPLES && self.is_longer_route(rise) {
+            *self = Self::default();
+            return;
+        }
         let is_standing =
             self.queued_samples >= STANDING_SAMPLES || before.min(queue) > TOLERANCE_MAX;
         // A queue that is draining needs no further cut.
@@ -129,6 +144,35 @@ impl BulkRate {
         } else if is_standing && !is_draining && !is_negligible {
             self.cut(queue, used);
         }
+    }
+
+    /// Adds a sample to the last `kept`. Returns the least by which a round trip has risen, and the
+    /// nearest neighbour's own round trip.
+    fn measure(
+        &mut self,
+        heard: &BTreeMap<NodeId, Duration>,
+        kept: usize,
+    ) -> Option<(Duration, Duration)> {
+        heard.keys().for_each(|&node| _ = self.round_trips.entry(node).or_default());
+        self.round_trips.retain(|node, samples| {
+            push_within(samples, heard.get(node).copied(), kept);
+            samples.iter().any(Option::is_some)
+        });
+        let measures = heard.iter().filter_map(|(node, &round_trip)| {
+            let base = *self.round_trips[node].iter().flatten().min()?;
+            Some((round_trip - base, base))
+        });
+        measures.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)))
+    }
+
+    /// A queue can stay level too, while the sockets empty after a burst. But the node has then sent
+    /// more than it did before.
+    fn is_longer_route(&self, rise: Duration) -> bool {
+        let bytes = |it: &LinkTraffic| it.sent + it.bulk_received;
+        let count = (ROUTE_SAMPLES + STANDING_SAMPLES) as usize;
+        let since = mean_of(self.traffic.iter().rev().take(count).map(bytes));
+        let before = mean_of(self.traffic.iter().rev().skip(count).map(bytes));
+        since < before && rise.abs_diff(self.standing_rise) <= TOLERANCE_MIN
     }
 
     fn cut(&mut self, queue: Duration, used: f64) {
@@ -157,8 +201,13 @@ impl BulkRate {
     }
 
     fn mean(&self, figure: impl Fn(&LinkTraffic) -> f64) -> f64 {
-        self.traffic.iter().map(figure).sum::<f64>() / self.traffic.len().max(1) as f64
+        mean_of(self.traffic.iter().rev().take(RATE_SAMPLES).map(figure))
     }
+}
+
+fn mean_of(figures: impl ExactSizeIterator<Item = f64>) -> f64 {
+    let count = figures.len().max(1);
+    figures.sum::<f64>() / count as f64
 }
 
 fn push_within<T>(samples: &mut VecDeque<T>, sample: T, count: usize) {
@@ -185,11 +234,20 @@ mod tests {
         lateness: Duration,
         /// A queue that no limit on bytes shortens.
         packet_queue: Duration,
+        /// The longest queue that the link holds, if the rest waits in the sockets.
+        buffer: Option<Duration>,
+        /// The neighbours' own round trips.
+        neighbours: Vec<Duration>,
+    }
+
+    fn delays(round_trips: impl IntoIterator<Item = Duration>) -> LinkDelays {
+        let round_trips = (1..).map(NodeId).zip(round_trips).collect();
+        LinkDelays { round_trips, ..LinkDelays::default() }
     }
 
     impl Link {
         fn of(capacity: f64, commits: f64) -> Self {
-            let mut link = Self { capacity, commits, ..Self::default() };
+            let mut link = Self { capacity, commits, neighbours: vec![2 * MS], ..Self::default() };
             link.run(1, 0.0);
             link
         }
@@ -201,11 +259,10 @@ mod tests {
                 let bulk_sent = self.rate.limit().map_or(demand, |it| demand.min(it as f64));
                 let (sent, seen) = (bulk_sent + self.commits, self.queued_seconds);
                 self.queued_seconds = (seen + (sent / self.capacity - 1.0) / 10.0).max(0.0);
-                let round_trip = Some(
-                    2 * MS + Duration::from_secs_f64(seen) + 2 * self.lateness + self.packet_queue,
-                );
-                let delays =
-                    LinkDelays { round_trip, lateness: self.lateness, ..LinkDelays::default() };
+                let queue = Duration::from_secs_f64(seen).min(self.buffer.unwrap_or(Duration::MAX));
+                let added = queue + 2 * self.lateness + self.packet_queue;
+                let round_trips = self.neighbours.iter().map(|&it| it + added);
+                let delays = LinkDelays { lateness: self.lateness, ..delays(round_trips) };
                 self.rate.sample(LinkTraffic { sent, bulk_sent, bulk_received: 0.0 }, delays);
                 (total, longest) = (total + bulk_sent, longest.max(self.queued_seconds));
             }
@@ -268,10 +325,7 @@ mod tests {
         let mut link = Link::of(70e6, 1e6);
         let traffic = LinkTraffic { sent: 41e6, bulk_sent: 40e6, bulk_received: 0.0 };
         for millis in [20, 20, 2, 90, 2].repeat(20) {
-            link.rate.sample(
-                traffic,
-                LinkDelays { round_trip: Some(millis * MS), ..LinkDelays::default() },
-            );
+            link.rate.sample(traffic, delays([millis * MS]));
             assert_eq!(link.rate.limit(), None);
         }
     }
@@ -282,6 +336,44 @@ mod tests {
         link.packet_queue = 40 * MS;
         link.run(2, 0.0);
         assert_eq!(link.run(3, 200e6).0, 200e6);
+    }
+
+    #[test]
+    fn the_loss_of_the_nearest_neighbour_is_no_queue() {
+        let mut link = Link::of(280e6, 1e6);
+        link.neighbours = vec![35 * MS, 2 * MS];
+        link.run(11, 100e6);
+        link.neighbours.pop();
+        assert_eq!(link.run(3, 100e6).0, 100e6);
+    }
+
+    #[test]
+    fn a_route_that_grows_longer_under_bulk_holds_it_back_for_a_second_at_most() {
+        let mut link = Link::of(280e6, 1e6);
+        link.run(3, 100e6);
+        link.neighbours = vec![42 * MS];
+        link.run(1, 100e6);
+        assert_eq!(link.run(3, 100e6).0, 100e6);
+    }
+
+    #[test]
+    fn a_full_buffer_after_a_burst_is_no_longer_route() {
+        let mut link = Link::of(70e6, 10e6);
+        link.buffer = Some(40 * MS);
+        link.run(3, 30e6);
+        link.run(2, 300e6);
+        assert!(link.queued_seconds > 0.04 && link.rate.limit().is_some());
+    }
+
+    #[test]
+    fn a_node_that_is_left_alone_loses_its_limit() {
+        let mut link = Link::of(70e6, 10e6);
+        link.run(5, 100e6);
+        link.neighbours.clear();
+        link.run(5, 100e6);
+        assert!(link.rate.limit().is_some());
+        link.run(6, 100e6);
+        assert_eq!(link.rate.limit(), None);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What a node knows of its link, and of its neighbours' links.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,13 +32,14 @@ pub struct LinkReadings {
 }
 
 /// The times that show whether a node's link has a queue.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct LinkDelays {
-    /// The shortest round trip of a heartbeat. A neighbour's queue lengthens one, but only ours
+    /// The round trip of each neighbour's heartbeat. A neighbour's queue lengthens one, but only ours
     /// lengthens them all.
-    pub round_trip: Option<Duration>,
+    pub round_trips: BTreeMap<NodeId, Duration>,
     /// The least that any neighbour reports as its own usual round trip.
     pub neighbours_round_trip: Duration,
-    /// The longest that the system worker has lately waited for a core.
+    /// The longest that the system worker has lately waited for a core, here or on the least busy
+    /// neighbour.
     pub lateness: Duration,
 }

@@ -46,6 +46,8 @@ pub(crate) struct SpeedReport {
     pub severity: u32,
     pub is_demoted: bool,
     pub link: LinkReport,
+    /// The longest that its system worker has lately waited for a core.
+    pub lateness_ms: u32,
 }
 
 impl SpeedReport {

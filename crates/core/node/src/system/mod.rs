@@ -51,7 +51,7 @@ use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
-use crate::message::{LinkReport, NodeHeartbeat, SpeedReport};
+use crate::message::{LinkReport, NodeHeartbeat};
 use crate::record::{MarkScope, WalMark};
 use crate::replica::{RAFT_TICK, RaftGroup};
 use crate::state::{gained_groups, returned_groups};
@@ -538,7 +538,7 @@ impl SystemWorker {
     }
 
     fn send_heartbeats(&mut self, mark: WalMark, cx: &mut Context) {
-        let speed = SpeedReport { link: self.links.report, ..self.slow_node.report() };
+        let speed = self.links.add_to(self.slow_node.report());
         let digest = self.map_log.digest();
         self.neighbours.send_heartbeats(mark, self.clock.report(cx), speed, digest, cx);
     }
