@@ -36,4 +36,7 @@ An empty node fetched and saved 408 MB over an idle link of 280 MB/s. Each cell 
 The aim of 70% of the link is met at 7 ms, and missed at 20. The likely limit there is TCP's buffers, of about 3 MB for each of two senders, and the round trips in which each group's window grows.
 In `two-in-a-row`, writes paused for 1.6 s after the second failure, and for 2.0 s before. The runs are in [full links](runs/full-links.md).
 
+**A second reading** found that a group's writes switched the throttle off, as they did before the window: one byte earned allowed a whole slice. With `--catch-up-rate 1MiB` and under 1 MB/s of writes, a node fetched 37 MB/s.
+The receiver's budget uses the same throttle. A transfer must now have earned a slice, and a like run fetched 2 MB/s. Over a link of 3 MB/s an empty node got 1.6, and 1.1 before the window.
+
 The simulator's older stories keep a window of one slice, because they need a transfer to outlast many writes. Random seeds draw 1, 8 or 48 slices.

@@ -222,8 +222,9 @@ impl SnapshotTransfer {
         {
             self.earned = self.earned.max(self.window).max(cx.state.config.slice_bytes);
         }
-        if (now < throttle.clear_at && self.earned == 0) || !cx.state.limits.memory.may_spend(room)
-        {
+        // A request brings at least a slice, however little has been earned.
+        let is_throttled = now < throttle.clear_at && self.earned < cx.state.config.slice_bytes;
+        if is_throttled || !cx.state.limits.memory.may_spend(room) {
             // We are the ones holding back, so the sender's silence does not count against it.
             (self.last_progress, self.last_heard) = (now, now);
             return;
@@ -432,6 +433,24 @@ mod tests {
             };
             transfer.request_chunks(LogId::default(), None, usize::MAX, false, &throttle, cx);
             assert_eq!(!cx.effects.is_empty(), asks, "after {millis} ms");
+        }
+    }
+
+    #[test]
+    fn small_writes_pass_the_throttle_only_once_they_have_earned_a_slice() {
+        let state = &mut worker_state(WorkerId(1));
+        state.config.slice_bytes = 100;
+        let cx = &mut Context { now: NOW, state, effects: &mut Vec::new() };
+        let mut transfer = SnapshotTransfer {
+            sender: Some(NodeId(2)),
+            ..SnapshotTransfer::new(RaftGroupId(0), cx)
+        };
+        let clear_at = NOW.instant + Duration::from_secs(60);
+        let throttle = TransferThrottle { clear_at, ..TransferThrottle::default() };
+        for (bytes, asks) in [(1, false), (49, true)] {
+            transfer.note_committed(bytes, cx);
+            transfer.request_chunks(LogId::default(), None, usize::MAX, false, &throttle, cx);
+            assert_eq!(!cx.effects.is_empty(), asks, "after {bytes} bytes");
         }
     }
 
