@@ -22,6 +22,9 @@ Spare capacity would be a better measure than bytes sent, but a node learns its 
 
 `big-events` fails no update. In `hot-follower` the writers' p99 fell from 1,127 to 361 ms, and the latest reader from 4.4 to 1.5 s. **The aim of 1 s is missed.** These runs include [the budget](bulk-budget.md). The runs are in [full links](runs/full-links.md).
 
+A client avoids a follower for 30 s after a silence, and takes the other whatever the leader names. So after a follower's return, the leader goes on naming the idle one, and all its readers go to the other.
+That was so before too. With links of 22 MB/s, the returned follower had readers again within 4 s, and none missed or repeated an event.
+
 ## Relays, which are not built
 
 Three links cannot feed thirty readers of the rig's hot partition, which need 210 MB/s. Writers are safe, but the readers fall behind for good. The design is this:

@@ -28,7 +28,10 @@ The benchmark counted elections as the sum of all terms, and `trust-disk` begins
 On twelve idle nodes, a dead node's four groups went to one successor before, and go two to each now. The trial above failed no update, with 10 elections.
 That run also had [the budget for bulk bytes](bulk-budget.md), and the two were not measured apart. The runs are in [full links](runs/full-links.md).
 
+On three nodes, nine power cuts of the hot leader paused writes for 232 to 305 ms, and nine before this change for 237 to 305.
+
 ## What is left
 
+- A node that has shed groups gets them back after 10 s, however often that recurs. A demotion doubles its wait, and shedding does not.
 - Rank decides only between equal logs. Under load the follower with the longer log wins, so the split is even only on average.
 - The hot group's successor may also inherit cold groups, since followers do not agree on which group is hot. It sheds them if it must.
