@@ -286,7 +286,10 @@ impl ClusterClock {
             // Machines may stop one by one, or just after one has copied the time of a woken peer. Our own
             // wall clock must then show that the time has fallen no further behind.
             let ahead = heard.own_wall().ahead_of(date.shift(millis(ours.lead)));
-            ours.was_synchronised &= heard.wall.1 && ahead.abs() <= millis(GAP_MIN);
+            // Just after a pause, more would be the rest of that pause, and would decide a tie for our stale time.
+            let most = if are_fresh { GAP_MIN } else { LEAP_MIN };
+            ours.was_synchronised &=
+                heard.wall.1 && (-millis(GAP_MIN)..=millis(most)).contains(&ahead);
             ours.lead += if ours.was_synchronised { span(ahead) } else { Duration::ZERO };
         }
         let is_led = is_vote_sound && synchronised.is_some() && ours.lead >= STEP_MIN;

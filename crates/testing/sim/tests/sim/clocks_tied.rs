@@ -107,6 +107,28 @@ fn synchronised_wall_clocks_find_a_pause_that_began_just_after_the_third_node_st
     })
 }
 
+/// The woken node's last heartbeat is from the middle of its pause, and NTP steps its wall clock before the next.
+#[test]
+fn a_short_pause_that_ends_in_a_cut_does_not_put_the_time_ahead() -> Judgement {
+    (0..24).try_for_each(|seed| {
+        let mut pair = Pair::new(seed)?;
+        let nth = seed as usize % 2;
+        let (world, woken, running) = (&mut pair.world, pair.hosts[nth], pair.hosts[1 - nth]);
+        let half = Duration::from_millis(490 - 10 * (seed / 4));
+        synchronise(world, true);
+        world.run_for(SECOND + 7 * half)?;
+        world.cluster.pause(woken);
+        world.run_for(half)?;
+        world.cluster.network.cut_one_way(running, woken);
+        world.run_for(half)?;
+        world.cluster.resume_machine(woken, 2 * half);
+        set_clocks(world, 3, 0);
+        world.run_for(if seed % 4 < 2 { Duration::ZERO } else { half })?;
+        world.cluster.network.heal();
+        world.run_for(MINUTE + 10 * SECOND)
+    })
+}
+
 /// The operator asks either node. A gap that may have been a pause leaves the lease in doubt for as long.
 #[test]
 fn an_operator_decides_a_wide_tie() -> Judgement {
