@@ -51,7 +51,8 @@ struct LinkReader<O> {
 /// A [`LinkReader`] of any owner.
 trait ReadyLink: Send + Sync {
     fn prefetch(&self, depth: PrefetchDepth);
-    fn read(self: Arc<Self>);
+    fn read(self: Arc<Self>, reports: &mut Vec<LinkReport>);
+    fn report(&self, report: LinkReport);
     fn close(&self);
 }
 
@@ -90,21 +91,25 @@ impl<O: LinkOwner> ReadyLink for LinkReader<O> {
         self.owner.prefetch(depth);
     }
 
-    fn read(self: Arc<Self>) {
+    fn read(self: Arc<Self>, reports: &mut Vec<LinkReport>) {
         let (mut responses, waker) = (self.responses.lock(), Waker::from(self.clone()));
         let Some(reader) = &mut *responses else { return };
         // The second read normally makes no system call, and only leaves the waker with the socket.
         for _ in 0..2 {
-            match reader.poll_read(&mut Context::from_waker(&waker), &self.owner) {
+            match reader.poll_read(&mut Context::from_waker(&waker), reports) {
                 Poll::Pending => return,
                 Poll::Ready(Ok(())) => {}
                 Poll::Ready(Err(_)) => {
                     *responses = None;
-                    return self.owner.report(LinkReport::Broken);
+                    return reports.push(LinkReport::Broken);
                 }
             }
         }
         waker.wake();
+    }
+
+    fn report(&self, report: LinkReport) {
+        self.owner.report(report);
     }
 
     fn close(&self) {
@@ -127,19 +132,30 @@ fn queue_of_this_thread() -> UnboundedSender<Queued> {
 }
 
 async fn serve(mut ready: UnboundedReceiver<Queued>) {
-    let mut links = Vec::with_capacity(LINKS_AT_ONCE);
+    let (mut links, mut reports, mut counts) = (Vec::new(), Vec::new(), Vec::new());
     while ready.recv_many(&mut links, LINKS_AT_ONCE).await > 0 {
-        for depth in [PrefetchDepth::Calls, PrefetchDepth::Callers] {
-            links.iter().for_each(|link| link.prefetch(depth));
-        }
-        for link in links.drain(..) {
+        links.iter().for_each(|link| link.prefetch(PrefetchDepth::Calls));
+        for link in &links {
             // These arrive during the system call.
-            link.prefetch(PrefetchDepth::BatchParts);
-            // One client's panic must not stop the others.
-            if catch_unwind(AssertUnwindSafe(|| link.clone().read())).is_err() {
-                link.close();
+            link.prefetch(PrefetchDepth::Callers);
+            let before = reports.len();
+            close_on_panic(link, || link.clone().read(&mut reports));
+            counts.push(reports.len() - before);
+        }
+        links.iter().for_each(|link| link.prefetch(PrefetchDepth::BatchParts));
+        let mut reports = reports.drain(..);
+        for (link, count) in links.drain(..).zip(counts.drain(..)) {
+            for report in reports.by_ref().take(count) {
+                close_on_panic(&link, || link.report(report));
             }
         }
+    }
+}
+
+/// One client's panic must not stop the others.
+fn close_on_panic(link: &Queued, work: impl FnOnce()) {
+    if catch_unwind(AssertUnwindSafe(work)).is_err() {
+        link.close();
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 
-use super::{LinkOwner, LinkReport, maps};
+use super::{LinkReport, maps};
 
 const READ_BYTES: usize = 64 << 10;
 
@@ -38,22 +38,22 @@ impl ResponseReader {
         kore_model::prefetch(std::slice::from_ref::<TcpStream>(self.socket.tcp().as_ref()));
     }
 
-    /// Reads once, and reports each whole response. The end of the connection is an error. After a
+    /// Reads once, and adds a report for each whole response. The end of the connection is an error. After a
     /// read that did not fill the buffer, Tokio makes no system call until more data arrives.
     pub fn poll_read(
         &mut self,
         context: &mut Context<'_>,
-        owner: &impl LinkOwner,
+        reports: &mut Vec<LinkReport>,
     ) -> Poll<io::Result<()>> {
         BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
             match buffer.filled() {
                 [] => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
-                read if self.unfinished.is_empty() => self.unfinished = take(read, owner)?.to_vec(),
+                read if self.unfinished.is_empty() => self.unfinished = take(read, reports)?.to_vec(),
                 read => {
                     self.unfinished.extend_from_slice(read);
-                    let rest = take(&self.unfinished, owner)?;
+                    let rest = take(&self.unfinished, reports)?;
                     if rest.len() < self.unfinished.len() {
                         self.unfinished = rest.to_vec();
                     }
@@ -64,18 +64,18 @@ impl ResponseReader {
     }
 }
 
-/// Reports the complete responses in `bytes`, and returns the rest.
-fn take<'a>(mut bytes: &'a [u8], owner: &impl LinkOwner) -> io::Result<&'a [u8]> {
+/// Adds reports for the complete responses in `bytes`, and returns the rest.
+fn take<'a>(mut bytes: &'a [u8], reports: &mut Vec<LinkReport>) -> io::Result<&'a [u8]> {
     while let Some(message) = framed::take(&mut bytes)? {
         if let Some((correlation_id, response)) = framed::usual_response(message) {
-            owner.report(LinkReport::Responded { correlation_id, response });
+            reports.push(LinkReport::Responded { correlation_id, response });
             continue;
         }
         let message = pb::CallResponse::decode(message)?;
         if let Some(has_spare) = message.has_spare_capacity {
-            owner.report(LinkReport::Capacity { has_spare });
+            reports.push(LinkReport::Capacity { has_spare });
         }
-        owner.report(translate(message).map_err(io::Error::other)?);
+        reports.push(translate(message).map_err(io::Error::other)?);
     }
     Ok(bytes)
 }
