@@ -44,11 +44,14 @@ pub struct PeerInbound {
 pub(super) struct ChannelReader {
     channel: Arc<Channel>,
     connection: PeerConnection,
+    /// When the envelopes that were last delayed had been sent. No later ones may overtake them.
+    last_sent: Instant,
 }
 
 impl ChannelReader {
     pub(super) fn new(peers: &Peers, connection: PeerConnection) -> Self {
-        Self { channel: peers.channels.get(connection.peer, connection.lane), connection }
+        let channel = peers.channels.get(connection.peer, connection.lane);
+        Self { channel, connection, last_sent: Instant::now() }
     }
 
     /// Stops the channel from writing to a socket that nobody will read.
@@ -56,9 +59,15 @@ impl ChannelReader {
         self.channel.close(&self.connection.socket);
     }
 
-    /// Reads envelopes into the buffers of their workers. Returns whether the socket may have more.
-    pub(super) fn read(&mut self, peers: &Peers, by_worker: &mut [Vec<u8>]) -> io::Result<bool> {
-        let Self { channel, connection } = self;
+    /// Reads envelopes into the buffers of their workers. `on_sent` gets those whenever the peer says
+    /// when it sent them. Returns whether the socket may have more.
+    pub(super) fn read(
+        &mut self,
+        peers: &Peers,
+        by_worker: &mut [Vec<u8>],
+        mut on_sent: impl FnMut(Instant, &mut [Vec<u8>]),
+    ) -> io::Result<bool> {
+        let Self { channel, connection, .. } = self;
         // A retired node is sent no more maps. Disconnect it, so that its next handshake tells it.
         if peers.node.view.borrow_map().is_retired(connection.peer) {
             return Err(io::Error::other("the peer has been retired"));
@@ -74,6 +83,10 @@ impl ChannelReader {
             metrics::received(metrics::SocketKind::Peer, len);
             peers.fence.check(connection.peer, connection.epoch)?;
             while let Some(mut run) = connection.frames.take()? {
+                if let Some(sent) = peers.node.network_delay.send_time(run) {
+                    on_sent(sent, by_worker);
+                    continue;
+                }
                 while !run.is_empty() {
                     let (group, body) = Envelope::take_encoded(&mut run).map_err(malformed)?;
                     if group.data_group().is_none()
@@ -162,24 +175,32 @@ impl PeerInbound {
     }
 
     pub fn read(&mut self) {
-        let mut delayed = Vec::new();
         self.readable.retain(|&key| {
             let reader = &mut self.connections[key];
-            let (from, read) = (reader.channel.peer, reader.read(&self.peers, &mut self.by_worker));
-            let by_worker = self.peers.node.inboxes.iter().zip(&mut self.by_worker);
-            for (inbox, envelopes) in by_worker.filter(|(_, envelopes)| !envelopes.is_empty()) {
-                if self.peers.node.network_delay.round_trip.is_zero() {
-                    deliver(self.inbox, inbox, from, envelopes);
-                } else {
-                    delayed.push((from, inbox.worker, take(envelopes)));
+            let (node, from, mut last_sent) =
+                (&self.peers.node, reader.channel.peer, reader.last_sent);
+            let mut pass_on = |sent: Option<Instant>, by_worker: &mut [Vec<u8>]| {
+                let by_worker = node.inboxes.iter().zip(by_worker);
+                for (inbox, envelopes) in by_worker.filter(|(_, envelopes)| !envelopes.is_empty()) {
+                    if node.network_delay.round_trip.is_zero() {
+                        deliver(self.inbox, inbox, from, envelopes);
+                    } else {
+                        last_sent = last_sent.max(sent.unwrap_or_else(Instant::now));
+                        self.delayed.hold(last_sent, (from, inbox.worker, take(envelopes)));
+                    }
                 }
-            }
+            };
+            let read =
+                reader.read(&self.peers, &mut self.by_worker, |sent, all| pass_on(Some(sent), all));
+            pass_on(None, &mut self.by_worker);
+            reader.last_sent = last_sent;
             read.unwrap_or_else(|error| {
                 debug!(peer = %from, %error, "a peer's connection has ended");
                 release(&mut self.connections, key, self.inbox).close();
                 false
             })
         });
+        let mut delayed = Vec::new();
         self.delayed.exchange(&mut delayed);
         for (from, worker, mut envelopes) in delayed {
             deliver(self.inbox, self.peers.node.inbox(worker), from, &mut envelopes);

@@ -158,6 +158,7 @@ impl PeerOutbox {
             match connection {
                 Connection::System(connection) => connection.send(frames, &self.runtime),
                 Connection::Shared(channel) => {
+                    self.peers.node.network_delay.put_send_time(frames);
                     let due = channel.send(frames, take(is_awaited), &self.peers, &self.runtime);
                     let due = due.filter(|&due| replace(held_until, due) != due);
                     self.held.extend(due.map(|due| Reverse((due, index))));

@@ -442,7 +442,7 @@ async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
     original.write_all(&bytes).await.unwrap();
 
     let mut read = vec![Vec::new(); node.node.inboxes.len()];
-    while reader.read(&node, &mut read).is_ok() {
+    while reader.read(&node, &mut read, |_, _| {}).is_ok() {
         assert!(read.iter().all(Vec::is_empty));
     }
 }

@@ -1,24 +1,30 @@
 //! `--network-delay`, which makes a cluster on one machine behave as if it spanned zones.
 //!
-//! What a peer sends is held for half of the delay after it has been read, so a process that dies
-//! loses nothing that it had sent. A client's answer is held for all of it, and a consumer's push
-//! for half.
+//! What a peer sends is held by its receiver, so a process that dies loses nothing that it had sent.
+//! It is held until half of the delay after it was sent, because a busy shard reads it late, and that
+//! wait would overlap a real network's. A client's answer is held for all of the delay, and a
+//! consumer's push for half.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc;
 use std::thread::{self, sleep};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::oneshot;
 
+use super::peer_frames;
 use crate::os::clock::TIMER_SLACK;
 
 /// How many of one stream's pushes, or of its responses, may be delayed at once.
 const PUSHES_MAX: usize = 32;
 const RESPONSES_MAX: usize = 1024;
+
+/// It begins a frame that says when the frames before it were sent. As the header of an envelope, it
+/// would claim far more bytes than the frame has.
+const SENT_AT: &[u8] = b"sent at ";
 
 type Items<T> = BoxStream<'static, T>;
 
@@ -31,7 +37,7 @@ pub struct NetworkDelay {
     timer: Option<mpsc::Sender<(Instant, oneshot::Sender<()>)>>,
 }
 
-/// Holds items for a fixed time and in order, for an event loop.
+/// Holds items for a fixed time, for an event loop.
 pub struct DelayQueue<T> {
     delay: Duration,
     held: VecDeque<(Instant, T)>,
@@ -51,6 +57,21 @@ impl NetworkDelay {
             }
         })?;
         Ok(Self { round_trip, timer: Some(timer) })
+    }
+
+    /// Adds the time to frames that are about to be sent, if there is a delay.
+    pub fn put_send_time(&self, frames: &mut Vec<u8>) {
+        if !self.round_trip.is_zero() {
+            let now = (wall().as_micros() as u64).to_le_bytes();
+            peer_frames::put(frames, |out| out.extend(SENT_AT.iter().chain(&now)));
+        }
+    }
+
+    /// The time that [`Self::put_send_time`] put in this frame, if it is one of those.
+    pub fn send_time(&self, frame: &[u8]) -> Option<Instant> {
+        let sent = u64::from_le_bytes(frame.strip_prefix(SENT_AT)?.try_into().ok()?);
+        let age = wall().saturating_sub(Duration::from_micros(sent));
+        Some(Instant::now() - age.min(self.round_trip / 2))
     }
 
     /// Returns a future that is ready half of the delay after this call.
@@ -105,6 +126,12 @@ impl<T> DelayQueue<T> {
         Self { delay, held: VecDeque::new() }
     }
 
+    /// Holds an item that set out at `sent`, behind all those that did so no later.
+    pub fn hold(&mut self, sent: Instant, item: T) {
+        let due = sent + self.delay;
+        self.held.insert(self.held.partition_point(|(other, _)| *other <= due), (due, item));
+    }
+
     /// Takes `items` in, and replaces them with those whose delay is over.
     pub fn exchange(&mut self, items: &mut Vec<T>) {
         if self.delay.is_zero() {
@@ -119,6 +146,10 @@ impl<T> DelayQueue<T> {
     pub fn next_due(&self) -> Option<Instant> {
         self.held.front().map(|(due, _)| *due)
     }
+}
+
+fn wall() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -136,6 +167,18 @@ mod tests {
         }
         assert!(began.elapsed() + TIMER_SLACK >= DELAY);
         assert_eq!((items, queue.next_due()), (vec![1, 2], None));
+    }
+
+    #[test]
+    fn the_delay_counts_from_the_send_and_not_from_the_read() {
+        let (delay, mut frame) = (NetworkDelay { round_trip: 2 * DELAY, timer: None }, Vec::new());
+        delay.put_send_time(&mut frame);
+        sleep(DELAY);
+        let (mut queue, mut items) = (DelayQueue::new(DELAY), Vec::new());
+        queue.hold(Instant::now() + Duration::from_secs(3600), "later");
+        queue.hold(delay.send_time(&frame[8..]).unwrap(), "sent");
+        queue.exchange(&mut items);
+        assert_eq!((items, delay.send_time(b"an envelope")), (vec!["sent"], None));
     }
 
     #[tokio::test]
