@@ -9,6 +9,7 @@ mod compare;
 mod conformance;
 mod cost;
 mod deny;
+mod dist;
 mod drivers;
 mod faults;
 mod figures;
@@ -49,6 +50,7 @@ enum Chore {
     Console(monitoring::Console),
     Cost(cost::Args),
     Deny(deny::Args),
+    Dist(dist::Args),
     Faults(faults::Args),
     Fleet(fleet::Args),
     Formats(formats::Args),
@@ -98,6 +100,7 @@ fn run() -> Result<()> {
         Chore::Console(args) => args.run(&sh),
         Chore::Cost(args) => args.run(&sh),
         Chore::Deny(args) => args.run(&sh),
+        Chore::Dist(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fleet(args) => args.run(&sh),
         Chore::Formats(args) => args.run(&sh),
