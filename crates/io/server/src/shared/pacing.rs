@@ -83,9 +83,25 @@ impl Demand {
 
     fn period(&self, shards: usize) -> Duration {
         let shortage = ramp(self.waiting / self.running.max(f64::EPSILON), WAIT_RATIO);
-        let usual = PERIOD_MAX.mul_f64(ramp(self.requests, REQUESTS).max(shortage));
-        (usual + STRETCH_MAX.mul_f64(shortage)).mul_f64(self.level(shards))
+        let usual = micros(&K_PERIOD, PERIOD_MAX).mul_f64(ramp(self.requests, REQUESTS).max(shortage));
+        (usual + micros(&K_STRETCH, STRETCH_MAX).mul_f64(shortage)).mul_f64(self.level(shards))
     }
+}
+
+macro_rules! knobs {
+    ($($name:ident)*) => {$(
+        pub static $name: std::sync::LazyLock<Option<u64>> =
+            std::sync::LazyLock::new(|| std::env::var(stringify!($name)).ok()?.parse().ok());
+    )*};
+}
+knobs!(K_PERIOD K_STRETCH K_ROUND K_FLUSH K_SPIN);
+
+pub fn micros(knob: &Option<u64>, usual: Duration) -> Duration {
+    knob.map_or(usual, Duration::from_micros)
+}
+
+pub fn sleep_after_flush(began: Instant) {
+    sleep_for_about(micros(&K_FLUSH, period()).saturating_sub(began.elapsed()));
 }
 
 /// Rises from 0 at the start of the range to 1 at its end.
@@ -119,11 +135,16 @@ pub fn period() -> Duration {
 /// The least time between two entries of a group, or two of its rounds of ReadIndex.
 pub fn round() -> Duration {
     let period = period();
-    period + period.min(ROUND_EXTRA)
+    period + period.min(micros(&K_ROUND, ROUND_EXTRA))
 }
 
 /// Sleeps for the rest of the period of the iteration that `began` then.
 pub fn sleep_after_iteration(began: Instant) {
+    if K_SPIN.is_some() {
+        while began.elapsed() < period() {
+            std::thread::yield_now();
+        }
+    }
     sleep_for_about(period().saturating_sub(began.elapsed()));
 }
 
