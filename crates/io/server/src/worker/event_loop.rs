@@ -116,7 +116,10 @@ fn run_until(
         if is_paced && !is_behind {
             pacing::sleep_after_iteration(began);
         }
-        if is_paced || is_behind {
+        if is_paced || is_behind || may_pace && pacing::K_SPIN.is_some() && !pacing::is_idle() {
+            if pacing::K_SPIN.is_some() {
+                std::thread::yield_now();
+            }
             pollers.iter().zip(&mut events).for_each(|(poller, events)| poller.poll(events));
         } else {
             let exact = tasks.iter().filter_map(|task| task.next_due()).min();
