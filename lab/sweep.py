@@ -4,7 +4,7 @@
 A config is words: NAME=VALUE sets the environment, `mem` keeps the data in memory, `bin:PATH` chooses the build,
 `cpus:LIST` confines the run, `short` measures 15 s after 35, `tiny` 8 s after 6, `t` adds the threads' CPU, and the rest are flags.
 """
-import collections, json, os, re, subprocess, sys, tempfile, time
+import collections, json, os, re, subprocess, sys, tempfile, threading, time
 
 def steal():
     return int(open("/proc/stat").readline().split()[8]) / 100
@@ -26,6 +26,18 @@ def threads(pid):
             used[task] = (re.sub(r"kore-|-?\d+$", "", name)[:8], int(fields[11]), int(fields[12]), waited)
     return used
 
+def watch_disk(run, seconds):
+    began = last = time.time(); was = None
+    while run.poll() is None:
+        f = [int(it) for it in open("/sys/block/vda/stat").read().split()]
+        now, s = time.time(), seconds[int(time.time() - began)]
+        if was:
+            if f[15] != was[15]: s[0] = max(s[0], (now - last) * 1000); last = now
+            s[1] += (f[6] - was[6]) / 2000; s[2] += (f[13] - was[13]) / 2000; s[3] += (f[2] - was[2]) / 2000; s[4] += f[15] - was[15]; s[5] += f[4] - was[4]
+            s[6] += f[7] - was[7]
+        was = f
+        time.sleep(0.004)
+
 for config in sys.argv[2:]:
     env, kore, flags, prefix, words = dict(os.environ), sys.argv[1], [], [], config.split()
     for word in words:
@@ -39,10 +51,11 @@ for config in sys.argv[2:]:
         elif re.fullmatch(r"g\d+", word): flags += ["--raft-groups", word[1:]]
         elif re.fullmatch(r"s\d+", word): flags += ["--shards", word[1:]]
         elif word == "zones": flags += ["--network-delay", "1ms", "--fsync-delay", "1ms"]
-        elif word != "t": flags.append(word)
+        elif word not in ("t", "d"): flags.append(word)
     stolen, out, samples = steal(), tempfile.TemporaryFile("w+"), []
     run = subprocess.Popen([*prefix, kore, "bench", "orders", "--local", "3", "--json", *flags], env=env, stdout=out, stderr=out, text=True)
-    began = time.time()
+    began, seconds = time.time(), collections.defaultdict(lambda: [0] * 7)
+    if "d" in words: threading.Thread(target=watch_disk, args=(run, seconds)).start()
     while run.poll() is None:
         if time.time() - began > 240: run.kill()
         try: samples.append((time.time(), threads(run.pid)))
@@ -52,9 +65,12 @@ for config in sys.argv[2:]:
     try: r = json.loads([line for line in text.splitlines() if line.startswith("{")][-1])
     except Exception: print(config, "FAILED", text[-200:]); continue
     n = lambda key: "-" if r.get(key) is None else "inf" if r[key] > 1e9 else f"{r[key]:.3g}" if r[key] < 1000 else f"{r[key]:.0f}"
-    label = " ".join(w for w in words if w not in ("t", "short", "tiny")).replace("../", "").replace("target/", "")
+    label = " ".join(w for w in words if w not in ("t", "d", "short", "tiny")).replace("../", "").replace("target/", "")
     print(label, "|", n("updates_per_s"), "p", n("p50_ms"), n("p99_ms"), "c", n("consumer_p99_ms"), "late", n("lateness_p99_ms"), "us", n("server_cpu_us_per_update"), n("generator_cpu_us_per_update"),
           "B", n("device_bytes_per_update"), "st", round(steal() - stolen), *([] if r["verified"] else ["UNVERIFIED"]), *([f"failed {r['failed']}"] if r["failed"] else []), flush=True)
+    if "d" in words:
+        print("   s:gap,MB,discard,kflush,kwrites,us", " ".join(f"{t}:{s[0]:.0f},{s[1]:.0f},{s[2]:.0f},{s[4]/1e3:.0f},{s[5]/1e3:.0f},{s[6]*1e3/max(s[5],1):.0f}" for t, s in sorted(seconds.items()) if t > 20 and (s[0] > 15 or t % 8 == 0))[:900])
+        print("  ", {k: v for k, v in r.items() if "bytes" in k and isinstance(v, dict)})
     if "t" in words and len(samples) > 9 and r.get("updates_per_s"):
         total = lambda s: sum(v[1] + v[2] for v in s[1].values())
         busy = [i for i in range(1, len(samples)) if total(samples[i]) - total(samples[i - 1]) > r["updates_per_s"] * 0.6e-4 * r["server_cpu_us_per_update"]]
