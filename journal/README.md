@@ -101,10 +101,15 @@ Read these five first:
 | [memory-layout](memory-layout.md) | How do rows fit in 64 bytes of overhead? | Rows lie in pages by size class, behind an index of 8-byte entries. That measured 58 bytes a key. | Stands. |
 | [lean-state-machine](lean-state-machine.md) | What does applying a command cost, once groups are large? | Indexes grow a part at a time, rows are prefetched, and common parts are decoded by hand. | Stands. |
 | [leaders-path](leaders-path.md) | What does an update cost its leaders, and what does it wait for? | Small envelopes travel in runs, ReadIndex rounds overlap, and a hot home's time is checked beside the Prepares. | Stands. |
+| [guided-build](guided-build.md) | How is the binary that users install built? | Twice, with a profile of the benchmarks in between. | Stands. |
 | [the-meter](the-meter.md) | How is the cost of an update measured on a busy machine? | By counting instructions, stage by stage. | Stands. |
+| [lean-commit](lean-commit.md) | How does an update come to cost half as many instructions? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |
 | [flat-sub-batches](flat-sub-batches.md) | How does a replica read a sub-batch cheaply, with no larger log? | In place, as operations with fixed heads. The fingerprint stays. | Stands. |
+| [one-pass-sweep](one-pass-sweep.md) | What does it cost to expire a row? | One pass, which hashes and decodes no row. | Stands. |
 | [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Stands. |
 | [flat-commands](flat-commands.md) | How are commands, intents, records and locks laid out, so that a replica does little for each? | Fixed layouts that are read in place, and one ring for each. | Stands. |
+| [letters](letters.md) | How do leaders pass a batch's commands to each other cheaply? | A letter is written once, and copied into the log as it came. | Stands. |
+| [watermarks](watermarks.md) | How does home learn that a participant has applied a decision, without an Ack? | Each Vote carries the position of the oldest intent. | Stands. |
 | [waiting-for-memory](waiting-for-memory.md) | Why does everything cost five times what it should? | TLB misses are much of it, so a busy node uses huge pages, and a background thread takes their page faults. | Stands. It reverses a choice in `rounds`. |
 | [stream-quotas](stream-quotas.md) | How is one stream kept from filling the disks? | Each node enforces its share of a quota, through the pressure reports. A stream with none is stopped at half of a crowded disk. | Stands. |
 | [limits](limits.md) | Who refuses writes when a node is nearly full? | The node tells all others, and a batch's home refuses before anything is logged. | Stands. |
@@ -166,6 +171,7 @@ Read these five first:
 | [retry-storm](retry-storm.md) | What stops callers who retry at once from keeping a cluster overloaded? | A client knows a repeated call by its keys, and sends repeats only as fast as they are served. | Stands. |
 | [lean-client](lean-client.md) | Why does the generator cost more than the prototype's? | Cold memory in its own code. At equal load, the kernel's part is the same. | Stands. |
 | [lean-edges](lean-edges.md) | What can be saved in the clients, their sockets and the codec? | Little in the kernel: io_uring gained nothing. The direct codec still pays. | Stands. |
+| [responses-together](responses-together.md) | What is left to save in the client and the generator? | Waits for memory, which overlap when the ready links are read together. The kernel's part is the prototype's. | Stands. |
 
 ## Security and monitoring
 
