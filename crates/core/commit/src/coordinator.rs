@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use crate::inflight::{InflightBatch, NextStep, redirect_to_home, response_to_duplicate};
 use crate::resends::ResendPacer;
+use crate::resolver::Resolver;
 use crate::ring::{BatchRing, Slot};
 use crate::session::Session;
 use crate::{BatchPlan, TxnContext};
@@ -264,38 +265,33 @@ impl<C> Coordinator<C> {
         }
     }
 
-    /// Handles a home's answer to our Decide. Returns a copy of the transaction record that home
-    /// made, for our resolver.
+    /// Handles a home's answer to our Decide.
+    #[inline]
     pub fn on_remote_result(
         &mut self,
         attempt: Attempt,
         result: DecideResult,
         window: u32,
         committed: Option<CommitTime>,
+        resolver: &mut Resolver,
         cx: &mut TxnContext<C>,
-    ) -> Option<TxnRecord> {
-        let slot = self.batches.find(attempt).filter(|&slot| self.batches[slot].is_sent())?;
-        let batch = &self.batches[slot];
-        let record = match &result {
-            DecideResult::Final(outcome) => {
-                Some(TxnRecord::resolving(batch.participants(), outcome, committed))
-            }
-            DecideResult::Duplicate(_) | DecideResult::Conflict | DecideResult::InDoubt => None,
-            DecideResult::AwaitingOffsets | DecideResult::Queued | DecideResult::Reserved => {
-                return None;
-            }
+    ) {
+        use DecideResult::{AwaitingOffsets, Queued, Reserved};
+        let slot = self.batches.find(attempt).filter(|&slot| self.batches[slot].is_sent());
+        let Some(slot) = slot.filter(|_| !matches!(result, AwaitingOffsets | Queued | Reserved))
+        else {
+            return;
         };
-        let is_late = batch.is_answer_late(cx.now);
+        let is_late = self.batches[slot].is_answer_late(cx.now);
         let session = self.session(attempt.home);
         session.on_home_reply(window, cx.now);
         if !is_late {
             session.congestion.on_timely_answer(session.running, cx.now);
         }
-        self.take_result(slot, result, cx);
-        record.filter(|record| !record.participants.is_empty())
+        self.take_result(slot, result, committed, resolver, cx);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn on_vote(
         &mut self,
         attempt: Attempt,
@@ -327,24 +323,51 @@ impl<C> Coordinator<C> {
         }
     }
 
-    #[inline]
+    /// Handles the result of a Decide or a Complete in our own log, which may be of an earlier leader's attempt.
     pub fn on_decide_result(
         &mut self,
         attempt: Attempt,
         result: DecideResult,
+        resolver: &mut Resolver,
         cx: &mut TxnContext<C>,
     ) {
-        if let Some(slot) = self.batches.find(attempt) {
-            self.take_result(slot, result, cx);
+        let (slot, is_final) =
+            (self.batches.find(attempt), matches!(result, DecideResult::Final(_)));
+        if matches!(result, DecideResult::AwaitingOffsets) || (is_final && slot.is_none()) {
+            resolver.start(attempt, cx);
+        }
+        if let Some(slot) = slot {
+            let committed = match self.batches[slot].is_awaiting_offsets() {
+                true => cx.state.record(attempt).and_then(|record| record.committed),
+                false => Some(cx.state.commit_time()),
+            };
+            self.take_result(slot, result, committed, resolver, cx);
         }
     }
 
-    fn take_result(&mut self, slot: Slot, result: DecideResult, cx: &mut TxnContext<C>) {
-        let next = self.batches[slot].on_decide_result(result, cx);
-        let is_over = matches!(next, NextStep::Answer(_));
-        self.take_step(slot, next, cx);
-        if is_over && !self.backing_off.is_empty() {
-            self.retry_oldest(cx);
+    fn take_result(
+        &mut self,
+        slot: Slot,
+        result: DecideResult,
+        committed: Option<CommitTime>,
+        resolver: &mut Resolver,
+        cx: &mut TxnContext<C>,
+    ) {
+        let batch = &mut self.batches[slot];
+        if let DecideResult::Final(outcome) = &result
+            && !batch.plan.away.is_empty()
+        {
+            let record = TxnRecord::resolving(batch.participants(), outcome, committed);
+            resolver.start_with(batch.attempt, record, |group| batch.plan.begins_ttl_at(group), cx);
+        }
+        match batch.on_decide_result(result, cx) {
+            NextStep::Answer(response) => {
+                self.answer(slot, response, cx);
+                if !self.backing_off.is_empty() {
+                    self.retry_oldest(cx);
+                }
+            }
+            next => self.take_step(slot, next, cx),
         }
     }
 

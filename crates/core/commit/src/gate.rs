@@ -17,7 +17,8 @@ use kore_partition::{
     Attempt, DecideCommand, DecideResult, SessionId, SubBatchRef, Unordered, rare,
 };
 
-use crate::{CommandKind, DecideHead, Message, TxnContext};
+use crate::letter::{open_decide, write_decided};
+use crate::{CommandKind, DecideHead, Delivery, Message, TxnContext};
 
 /// The most batches that all remote coordinators together may have in flight. At 75,000 a second,
 /// each may then take 400 ms. Under overload, this bounds the queue at home.
@@ -88,8 +89,16 @@ impl DecideGate {
     }
 
     /// Proposes a remote coordinator's Decide. One that may be a duplicate is dropped, and gets no
-    /// result.
-    pub fn propose<C>(
+    /// result. Returns `None` if the letter is malformed.
+    #[inline(never)]
+    pub fn propose<C>(&mut self, letter: &[u8], cx: &mut TxnContext<C>) -> Option<()> {
+        let (head, decide, command) = open_decide(letter)?;
+        self.admit(head, &decide, &SubBatchRef::of(decide.sub_batch)?, command, cx);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn admit<C>(
         &mut self,
         DecideHead { serial, floor, partition }: DecideHead,
         decide: &DecideCommand,
@@ -120,7 +129,7 @@ impl DecideGate {
             self.deciding += 1;
             let (kind, check) =
                 (CommandKind::Decide(Some(partition)), cx.host.check_since_begun(attempt));
-            cx.host.log(kind, check, &|out| out.extend_from_slice(command));
+            cx.host.log(kind, check).extend_from_slice(command);
         } else {
             rare!("a remote Decide came after its attempt was aborted");
             self.answer(attempt, DecideResult::Conflict, cx);
@@ -143,7 +152,13 @@ impl DecideGate {
     fn answer<C>(&self, attempt: Attempt, result: DecideResult, cx: &mut TxnContext<C>) {
         let window = self.window();
         let committed = matches!(result, DecideResult::Final(_)).then(|| cx.state.commit_time());
-        cx.send(attempt.coordinator(), Message::Decided { attempt, result, window, committed });
+        let to = attempt.coordinator();
+        if matches!(&result, DecideResult::Final(Ok(receipt)) if receipt.reads.is_empty()) {
+            let write = |out: &mut _| write_decided(attempt, window, committed, &result, out);
+            cx.host.post(to, Delivery::Awaited, &write);
+        } else {
+            cx.send(to, Message::Decided { attempt, result, window, committed });
+        }
     }
 
     /// Aborts an attempt of this term that has no record, so that its Decide will never be

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use kore_model::{Instant, PartitionId, RaftGroupId, Response};
-use kore_partition::{ApplyPosition, Attempt, RaftGroupCommand, RaftGroupState};
+use kore_partition::{ApplyPosition, Attempt, Priority, RaftGroupCommand, RaftGroupState};
 
-use crate::Message;
+use crate::{HeldReads, Message, ReadBudget};
 
 /// The number of a round in which a quorum checks the leader's time. Rounds end in order, and the
 /// default has ended already.
 pub type TimeCheck = u64;
 
-/// Appends one letter or one command to a buffer.
+/// Appends one letter to a buffer.
 pub type Writer<'a> = &'a dyn Fn(&mut Vec<u8>);
 
 /// What the node must know of a command that it does not read.
@@ -40,11 +40,11 @@ pub enum Delivery {
 
 /// The node, as one leader sees it. `C` identifies a caller.
 pub trait TxnHost<C> {
-    /// Appends a command to our own log once `check` has ended, either in this term or never.
+    /// The buffer to which one command is to be appended. That enters our log once `check` has ended, either in this term or never.
     /// Commands keep their order, except that one may overtake those that wait for later checks.
-    fn log(&mut self, kind: CommandKind, check: TimeCheck, command: Writer);
+    fn log(&mut self, kind: CommandKind, check: TimeCheck) -> &mut Vec<u8>;
 
-    /// The same for a rare command, which overtakes none.
+    /// Logs a rare command, which overtakes none.
     fn propose(&mut self, command: RaftGroupCommand);
 
     /// Sends a small letter to the leader of a Raft group, which may be our own.
@@ -60,12 +60,22 @@ pub trait TxnHost<C> {
     /// or busy.
     fn refuse(&mut self, caller: C, late: RaftGroupId);
 
+    /// Takes from the [`ReadBudget`] that our shard's leaders share, if there is room.
+    fn take_reads(&mut self, bytes: usize, priority: Priority, held: HeldReads) -> bool {
+        ReadBudget::new(0, []).take(bytes, priority, held)
+    }
+
     /// Asks for a check that begins after now.
     fn check_time(&mut self) -> TimeCheck {
         TimeCheck::default()
     }
 
-    /// Sends a vote whose Prepare asked for `check`. Either the vote or its Resolve must wait for that.
+    /// Whether the vote for the intent at `position` may be sent with no more ado, because `check` has ended.
+    fn is_checked(&mut self, _position: ApplyPosition, _check: TimeCheck) -> bool {
+        true
+    }
+
+    /// Sends any vote whose Prepare asked for `check`. Either the vote or its Resolve must wait for that.
     fn send_checked(&mut self, to: RaftGroupId, vote: Message, _check: TimeCheck) {
         self.send(to, vote, false);
     }
@@ -122,8 +132,10 @@ pub enum TxnAction<C> {
 }
 
 impl<C> TxnHost<C> for Vec<TxnAction<C>> {
-    fn log(&mut self, _: CommandKind, _: TimeCheck, command: Writer) {
-        self.push(TxnAction::Propose(written(command)));
+    fn log(&mut self, _: CommandKind, _: TimeCheck) -> &mut Vec<u8> {
+        self.push(TxnAction::Propose(Vec::new()));
+        let Some(TxnAction::Propose(command)) = self.last_mut() else { unreachable!() };
+        command
     }
 
     fn propose(&mut self, command: RaftGroupCommand) {

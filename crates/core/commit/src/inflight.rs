@@ -194,6 +194,10 @@ impl<C> InflightBatch<C> {
         matches!(self.stage, Stage::Sent { until } if now + DECIDE_TIMEOUT >= until + LATE_AFTER)
     }
 
+    pub fn is_awaiting_offsets(&self) -> bool {
+        matches!(self.stage, Stage::AwaitingOffsets)
+    }
+
     pub fn is_backing_off(&self) -> bool {
         matches!(self.stage, Stage::Backoff { .. })
     }
@@ -233,7 +237,7 @@ impl<C> InflightBatch<C> {
 
     /// Counts a vote. The values that it read are held here and go into the Decide, so they must
     /// fit in `room` bytes.
-    #[inline]
+    #[inline(always)]
     pub fn on_vote(
         &mut self,
         from: RaftGroupId,
@@ -298,8 +302,8 @@ impl<C> InflightBatch<C> {
     #[inline]
     fn awaited_vote(&self, from: RaftGroupId) -> Option<usize> {
         let Stage::Voting { .. } = self.stage else { return None };
-        let index = self.plan.away.binary_search_by_key(&from, |away| away.group);
-        index.ok().filter(|&at| matches!(self.answers[at], Answer::Awaited))
+        let index = self.plan.away.iter().position(|away| away.group == from);
+        index.filter(|&at| matches!(self.answers[at], Answer::Awaited))
     }
 
     fn abort_reason(&self) -> Option<&AbortReason> {
@@ -526,7 +530,7 @@ impl<C> InflightBatch<C> {
         let is_alone = self.plan.away.is_empty();
         let check = if is_alone { cx.host.check_time() } else { self.check };
         let kind = CommandKind::Decide((!is_alone).then_some(self.plan.home_partition));
-        cx.host.log(kind, check, &|out| self.write_decide(out));
+        self.write_decide(cx.host.log(kind, check));
         self.stage = Stage::Deciding;
     }
 

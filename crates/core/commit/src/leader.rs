@@ -3,17 +3,14 @@
 use std::collections::BTreeSet;
 
 use kore_model::{Instant, NodeId, PartitionId, RaftGroupId, Term, Timestamp};
-use kore_partition::{
-    ApplyOutput, ApplyPosition, Attempt, DecideResult, Decision, RaftGroupState, SubBatchRef, Vote,
-    rare,
-};
+use kore_partition::{ApplyOutput, ApplyPosition, Attempt, Decision, RaftGroupState, Vote, rare};
 
 use crate::coordinator::{Coordinator, Submission};
 use crate::gate::DecideGate;
-use crate::letter::Letter;
+use crate::letter::{self, Kind};
 use crate::participant::ParticipantRole;
 use crate::resolver::Resolver;
-use crate::{BatchPlan, HeldReads, Message, ReadBudget, TxnContext, Watermark};
+use crate::{BatchPlan, HeldReads, Message, TxnContext, Watermark};
 
 /// What a Raft group's leader does for the commit protocol during one term. `C` identifies a
 /// caller.
@@ -94,42 +91,52 @@ impl<C> TxnLeader<C> {
     }
 
     /// Handles a [letter](Message::write) from the leader of `from`. Returns `None` if that is malformed.
+    #[inline]
     pub fn receive(
         &mut self,
         from: RaftGroupId,
         letter: &[u8],
-        reads: &mut ReadBudget,
         cx: &mut TxnContext<C>,
     ) -> Option<()> {
-        match Letter::open(letter)? {
-            Letter::Prepare(prepare, command) => {
-                let sub_batch = SubBatchRef::of(prepare.sub_batch)?;
-                self.participant.prepare(&prepare, &sub_batch, command, reads, cx);
-            }
-            Letter::Vote(vote) => {
-                let (attempt, vote, watermark) = vote.get();
-                self.on_vote(from, attempt, vote, watermark, cx);
-            }
-            Letter::Decide(head, decide, command) => {
-                self.gate.propose(head, &decide, &SubBatchRef::of(decide.sub_batch)?, command, cx);
-            }
-            Letter::Resolve { command, bytes, wants_ack } => {
-                self.participant.resolve(from, &command, bytes, wants_ack, cx);
-            }
-            Letter::Other(Message::Decided { attempt, result, window, committed }) => {
-                if let Some(record) =
-                    self.coordinator.on_remote_result(attempt, result, window, committed, cx)
-                {
-                    self.resolver.start_with(attempt, record, cx);
-                }
-            }
-            Letter::Other(Message::Begun { attempt }) => cx.host.on_begun(attempt),
-            Letter::Other(message) => self.receive_rare(from, message, cx),
+        match Kind::of(letter)? {
+            Kind::Prepare => self.participant.prepare(letter, cx),
+            Kind::Vote => self.receive_vote(from, letter, cx),
+            Kind::Decide => self.gate.propose(letter, cx),
+            Kind::Decided => self.receive_decided(letter, cx),
+            Kind::Resolve => self.participant.resolve(from, letter, false, cx),
+            Kind::ResolveWithAck => self.participant.resolve(from, letter, true, cx),
+            Kind::Begun => letter::open_begun(letter).map(|attempt| cx.host.on_begun(attempt)),
+            Kind::Other => self.receive_other(from, letter, cx),
         }
+    }
+
+    #[inline(never)]
+    fn receive_vote(
+        &mut self,
+        from: RaftGroupId,
+        letter: &[u8],
+        cx: &mut TxnContext<C>,
+    ) -> Option<()> {
+        let (attempt, vote, watermark) = letter::open_vote(letter)?;
+        self.on_vote(from, attempt, vote, watermark, cx);
         Some(())
     }
 
-    #[inline]
+    #[inline(never)]
+    fn receive_decided(&mut self, letter: &[u8], cx: &mut TxnContext<C>) -> Option<()> {
+        let (attempt, window, committed, result) = letter::open_decided(letter)?;
+        self.coordinator.on_remote_result(
+            attempt,
+            result,
+            window,
+            committed,
+            &mut self.resolver,
+            cx,
+        );
+        Some(())
+    }
+
+    #[inline(always)]
     fn on_vote(
         &mut self,
         from: RaftGroupId,
@@ -151,29 +158,27 @@ impl<C> TxnLeader<C> {
                     && attempt.term < self.term
                     && !attempt.is_remote() =>
             {
-                self.receive_rare(from, Message::Inquire { attempt, position }, cx);
+                self.answer_inquiry(from, attempt, position, cx);
             }
             vote => self.coordinator.on_vote(attempt, from, vote, cx),
         }
     }
 
     #[inline(never)]
-    fn receive_rare(&mut self, from: RaftGroupId, message: Message, cx: &mut TxnContext<C>) {
-        match message {
+    fn receive_other(
+        &mut self,
+        from: RaftGroupId,
+        letter: &[u8],
+        cx: &mut TxnContext<C>,
+    ) -> Option<()> {
+        match letter::open_other(letter)? {
             Message::Vote { attempt, vote, watermark } => {
                 self.on_vote(from, attempt, vote, watermark, cx);
             }
             Message::NoRoom { attempt } => self.coordinator.on_no_room(attempt, from, cx),
             Message::Ack { attempt, ack } => self.resolver.on_ack(attempt, from, ack, cx),
             Message::Inquire { attempt, position } => {
-                if let Some(decision) = self.decision(attempt, from, position, cx) {
-                    rare!("an inquiry was answered");
-                    let committed = cx.state.record(attempt).and_then(|it| it.committed);
-                    let (position, wants_ack) = (Some(position), true);
-                    let resolve =
-                        Message::Resolve { attempt, position, decision, committed, wants_ack };
-                    cx.send(from, resolve);
-                }
+                self.answer_inquiry(from, attempt, position, cx)
             }
             Message::LookUp { attempt, id } => self.participant.look_up(attempt, &id, cx),
             Message::Open { term } => self.gate.open(from, term, cx),
@@ -191,6 +196,23 @@ impl<C> TxnLeader<C> {
             | Message::Resolve { .. }
             | Message::Begun { .. } => unreachable!("it has a letter of its own"),
         }
+        Some(())
+    }
+
+    #[cold]
+    fn answer_inquiry(
+        &mut self,
+        from: RaftGroupId,
+        attempt: Attempt,
+        position: ApplyPosition,
+        cx: &mut TxnContext<C>,
+    ) {
+        if let Some(decision) = self.decision(attempt, from, position, cx) {
+            rare!("an inquiry was answered");
+            let committed = cx.state.record(attempt).and_then(|it| it.committed);
+            let (position, wants_ack) = (Some(position), true);
+            cx.send(from, Message::Resolve { attempt, position, decision, committed, wants_ack });
+        }
     }
 
     /// Handles an output of a command. Call it before the next command is applied.
@@ -207,16 +229,7 @@ impl<C> TxnLeader<C> {
                 self.gate.on_decide_result(attempt, result, cx);
             }
             ApplyOutput::Decided { attempt, result } => {
-                match result {
-                    DecideResult::Final(_) if attempt.term == self.term => {
-                        self.resolver.start_own(attempt, cx);
-                    }
-                    DecideResult::Final(_) | DecideResult::AwaitingOffsets => {
-                        self.resolver.start(attempt, cx);
-                    }
-                    _ => {}
-                }
-                self.coordinator.on_decide_result(attempt, result, cx);
+                self.coordinator.on_decide_result(attempt, result, &mut self.resolver, cx);
             }
             ApplyOutput::Unfinished(command) => cx.host.propose(*command),
             ApplyOutput::Published { .. }

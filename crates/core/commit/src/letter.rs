@@ -17,12 +17,12 @@ use bytes::Bytes;
 use kore_model::PartitionId;
 use kore_partition::codec::{Codec, Reader};
 use kore_partition::{
-    ApplyPosition, Attempt, CommitTime, DecideCommand, Decision, PackedAttempt, PlainWrites,
-    PrepareCommand, Priority, ResolveCommand, SubBatch, SubBatchRef, Vote,
+    ApplyPosition, Attempt, CommitTime, DecideCommand, DecideResult, Decision, PackedAttempt,
+    PlainWrites, PrepareCommand, Priority, ResolveCommand, SubBatch, SubBatchRef, Vote,
 };
 use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, IntoBytes};
-use zerocopy_derive::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
+use zerocopy_derive::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 
 use crate::message::DecideHead;
 use crate::{Message, Watermark};
@@ -30,19 +30,24 @@ use crate::{Message, Watermark};
 /// A letter with more keys and values than this is not copied until it can be sent.
 pub const LETTER_PAYLOAD_MAX: usize = 16 << 10;
 
-const OTHER: u8 = 0;
-const PREPARE: u8 = 1;
-const VOTE: u8 = 2;
-const DECIDE: u8 = 3;
-const DECIDED: u8 = 4;
-const RESOLVE: u8 = 5;
-const RESOLVE_WITH_ACK: u8 = 6;
-const BEGUN: u8 = 7;
+/// A letter's first byte.
+#[derive(Clone, Copy, PartialEq, Eq, TryFromBytes)]
+#[repr(u8)]
+pub(crate) enum Kind {
+    Other,
+    Prepare,
+    Vote,
+    Decide,
+    Decided,
+    Resolve,
+    ResolveWithAck,
+    Begun,
+}
 
 /// A vote for a batch, whose results are plain.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
-pub(crate) struct PlainVote {
+struct PlainVote {
     kind: u8,
     attempt: PackedAttempt,
     position: U64,
@@ -68,59 +73,67 @@ struct DecidedFields {
     window: U32,
 }
 
-/// A letter that has been opened. A command comes with its bytes.
-pub(crate) enum Letter<'a> {
-    Prepare(PrepareCommand<'a>, &'a [u8]),
-    Decide(DecideHead, DecideCommand<'a>, &'a [u8]),
-    Resolve { command: ResolveCommand<'a>, bytes: &'a [u8], wants_ack: bool },
-    Vote(&'a PlainVote),
-    Other(Message),
-}
-
-impl<'a> Letter<'a> {
-    /// Returns `None` if the letter is malformed. This does not look into a command's sub-batch or tail.
+impl Kind {
     #[inline(always)]
-    pub fn open(letter: &'a [u8]) -> Option<Self> {
-        let (&kind, bytes) = letter.split_first()?;
-        Some(match kind {
-            PREPARE => Self::Prepare(whole(PrepareCommand::read(bytes))?, bytes),
-            VOTE => Self::Vote(PlainVote::ref_from_bytes(letter).ok()?),
-            RESOLVE | RESOLVE_WITH_ACK => {
-                let command = whole(ResolveCommand::read(bytes))?;
-                Self::Resolve { command, bytes, wants_ack: kind == RESOLVE_WITH_ACK }
-            }
-            DECIDE => {
-                let (fields, bytes) = DecideFields::ref_from_prefix(letter).ok()?;
-                let (serial, floor) = (fields.serial.get(), fields.floor.get());
-                let partition = PartitionId(fields.partition.get());
-                let command = whole(DecideCommand::read(bytes))?;
-                Self::Decide(DecideHead { serial, floor, partition }, command, bytes)
-            }
-            DECIDED => {
-                let (fields, rest) = DecidedFields::ref_from_prefix(letter).ok()?;
-                let (attempt, window) = (fields.attempt.get(), fields.window.get());
-                let (committed, result) = Reader(rest).read()?;
-                Self::Other(Message::Decided { attempt, result, window, committed })
-            }
-            BEGUN => {
-                let attempt = PackedAttempt::ref_from_bytes(bytes).ok()?.get();
-                Self::Other(Message::Begun { attempt })
-            }
-            OTHER => Self::Other(read_other(bytes)?),
-            _ => return None,
-        })
+    pub fn of(letter: &[u8]) -> Option<Self> {
+        Self::try_read_from_bytes(letter.get(..1)?).ok()
     }
 }
 
-impl PlainVote {
-    #[inline(always)]
-    pub fn get(&self) -> (Attempt, Vote, Watermark) {
-        let position = ApplyPosition(self.position.get());
-        let (leader_id, lowest_open) =
-            (self.leader_id.get(), ApplyPosition(self.lowest_open.get()));
-        let vote = Vote::Yes { position, results: self.writes.results(position) };
-        (self.attempt.get(), vote, Watermark { leader_id, lowest_open })
-    }
+// Each of these opens a letter of its kind, unless that is malformed. None looks into a sub-batch or a command's tail.
+
+/// The command, and its bytes.
+#[inline(always)]
+pub(crate) fn open_prepare(letter: &[u8]) -> Option<(PrepareCommand<'_>, &[u8])> {
+    whole(&letter[1..], PrepareCommand::read)
+}
+
+#[inline(always)]
+pub(crate) fn open_resolve(letter: &[u8]) -> Option<(ResolveCommand<'_>, &[u8])> {
+    whole(&letter[1..], ResolveCommand::read)
+}
+
+#[inline(always)]
+pub(crate) fn open_decide(letter: &[u8]) -> Option<(DecideHead, DecideCommand<'_>, &[u8])> {
+    let (fields, bytes) = DecideFields::ref_from_prefix(letter).ok()?;
+    let (serial, floor) = (fields.serial.get(), fields.floor.get());
+    let partition = PartitionId(fields.partition.get());
+    let (command, bytes) = whole(bytes, DecideCommand::read)?;
+    Some((DecideHead { serial, floor, partition }, command, bytes))
+}
+
+#[inline(always)]
+pub(crate) fn open_vote(letter: &[u8]) -> Option<(Attempt, Vote, Watermark)> {
+    let vote = PlainVote::ref_from_bytes(letter).ok()?;
+    let position = ApplyPosition(vote.position.get());
+    let (leader_id, lowest_open) = (vote.leader_id.get(), ApplyPosition(vote.lowest_open.get()));
+    let yes = Vote::Yes { position, results: vote.writes.results(position) };
+    Some((vote.attempt.get(), yes, Watermark { leader_id, lowest_open }))
+}
+
+/// The attempt, the window, the commit time and the result.
+#[inline(always)]
+pub(crate) fn open_decided(
+    letter: &[u8],
+) -> Option<(Attempt, u32, Option<CommitTime>, DecideResult)> {
+    let (fields, rest) = DecidedFields::ref_from_prefix(letter).ok()?;
+    let mut rest = Reader(rest);
+    Some((fields.attempt.get(), fields.window.get(), rest.read()?, rest.read()?))
+}
+
+#[inline(always)]
+pub(crate) fn open_begun(letter: &[u8]) -> Option<Attempt> {
+    Some(PackedAttempt::ref_from_bytes(&letter[1..]).ok()?.get())
+}
+
+pub(crate) fn open_other(letter: &[u8]) -> Option<Message> {
+    postcard::from_bytes(&letter[1..]).ok().filter(|message| {
+        use Message::{Begun, Decide, Decided, Prepare, Resolve};
+        !matches!(
+            message,
+            Prepare { .. } | Decide { .. } | Decided { .. } | Resolve { .. } | Begun { .. }
+        )
+    })
 }
 
 impl Message {
@@ -131,13 +144,10 @@ impl Message {
                 write_prepare(attempt, priority, &sub_batch.open(), out);
             }
             Self::Vote { attempt, vote: Vote::Yes { position, ref results }, watermark } => {
-                let Some(writes) = results.as_plain(position) else { return self.write_other(out) };
-                let (attempt, position) = (PackedAttempt::new(attempt), position.0.into());
-                let (leader_id, lowest_open) =
-                    (watermark.leader_id.into(), watermark.lowest_open.0.into());
-                let vote =
-                    PlainVote { kind: VOTE, attempt, position, writes, leader_id, lowest_open };
-                out.extend_from_slice(vote.as_bytes());
+                match results.as_plain(position) {
+                    Some(writes) => write_plain_vote(attempt, position, writes, watermark, out),
+                    None => self.write_other(out),
+                }
             }
             Self::Resolve { attempt, position, ref decision, committed, wants_ack } => {
                 write_resolve(attempt, position, decision, committed, wants_ack, out);
@@ -147,13 +157,10 @@ impl Message {
                 out.extend_from_slice(command);
             }
             Self::Decided { attempt, ref result, window, committed } => {
-                let (attempt, window) = (PackedAttempt::new(attempt), window.into());
-                out.extend_from_slice(DecidedFields { kind: DECIDED, attempt, window }.as_bytes());
-                committed.write(out);
-                result.write(out);
+                write_decided(attempt, window, committed, result, out);
             }
             Self::Begun { attempt } => {
-                out.push(BEGUN);
+                out.push(Kind::Begun as u8);
                 out.extend_from_slice(PackedAttempt::new(attempt).as_bytes());
             }
             _ => self.write_other(out),
@@ -162,7 +169,7 @@ impl Message {
 
     #[inline(never)]
     fn write_other(&self, out: &mut Vec<u8>) {
-        out.push(OTHER);
+        out.push(Kind::Other as u8);
         kore_partition::codec::write_derived(self, out);
     }
 
@@ -173,30 +180,39 @@ impl Message {
 
     /// A copy of the letter's message, unless it is malformed.
     pub fn read(letter: &[u8]) -> Option<Self> {
-        Some(match Letter::open(letter)? {
-            Letter::Prepare(PrepareCommand { attempt, priority, sub_batch, .. }, _) => {
+        Some(match Kind::of(letter)? {
+            Kind::Prepare => {
+                let (PrepareCommand { attempt, priority, sub_batch, .. }, _) =
+                    open_prepare(letter)?;
                 let sub_batch = SubBatch::checked(Bytes::copy_from_slice(sub_batch))?;
                 Self::Prepare { attempt, priority, sub_batch }
             }
-            Letter::Decide(head, command, bytes) => {
-                Self::Decide { attempt: command.attempt, head, command: bytes.to_vec() }
-            }
-            Letter::Resolve { command, wants_ack, .. } => {
-                let ResolveCommand { attempt, position, committed, .. } = command;
-                let decision = command.decision()?;
-                Self::Resolve { attempt, position, decision, committed, wants_ack }
-            }
-            Letter::Vote(vote) => {
-                let (attempt, vote, watermark) = vote.get();
+            Kind::Vote => {
+                let (attempt, vote, watermark) = open_vote(letter)?;
                 Self::Vote { attempt, vote, watermark }
             }
-            Letter::Other(message) => message,
+            Kind::Decide => {
+                let (head, command, bytes) = open_decide(letter)?;
+                Self::Decide { attempt: command.attempt, head, command: bytes.to_vec() }
+            }
+            Kind::Decided => {
+                let (attempt, window, committed, result) = open_decided(letter)?;
+                Self::Decided { attempt, result, window, committed }
+            }
+            kind @ (Kind::Resolve | Kind::ResolveWithAck) => {
+                let (command, _) = open_resolve(letter)?;
+                let ResolveCommand { attempt, position, committed, .. } = command;
+                let (decision, wants_ack) = (command.decision()?, kind == Kind::ResolveWithAck);
+                Self::Resolve { attempt, position, decision, committed, wants_ack }
+            }
+            Kind::Begun => Self::Begun { attempt: open_begun(letter)? },
+            Kind::Other => open_other(letter)?,
         })
     }
 
     #[inline]
     pub fn is_prepare(letter: &[u8]) -> bool {
-        letter.first() == Some(&PREPARE)
+        Kind::of(letter) == Some(Kind::Prepare)
     }
 }
 
@@ -205,8 +221,12 @@ impl DecideHead {
     #[inline]
     pub(crate) fn write(self, out: &mut Vec<u8>) {
         let (serial, floor) = (self.serial.into(), self.floor.into());
-        let fields =
-            DecideFields { kind: DECIDE, serial, floor, partition: self.partition.0.into() };
+        let fields = DecideFields {
+            kind: Kind::Decide as u8,
+            serial,
+            floor,
+            partition: self.partition.0.into(),
+        };
         out.extend_from_slice(fields.as_bytes());
     }
 }
@@ -219,7 +239,7 @@ pub(crate) fn write_prepare(
     out: &mut Vec<u8>,
 ) {
     let (begins_ttl, sub_batch) = (sub_batch.begins_ttl(), sub_batch.as_bytes());
-    out.push(PREPARE);
+    out.push(Kind::Prepare as u8);
     PrepareCommand { attempt, priority, is_checked: false, begins_ttl, sub_batch }.write(out);
 }
 
@@ -232,20 +252,45 @@ pub(crate) fn write_resolve(
     wants_ack: bool,
     out: &mut Vec<u8>,
 ) {
-    out.push(if wants_ack { RESOLVE_WITH_ACK } else { RESOLVE });
+    out.push(if wants_ack { Kind::ResolveWithAck } else { Kind::Resolve } as u8);
     ResolveCommand::write(attempt, position, decision, committed, out);
 }
 
-/// The letter's command, which must be the last thing in it.
-#[inline(always)]
-fn whole<T>(read: Option<(T, &[u8])>) -> Option<T> {
-    read.and_then(|(command, rest)| rest.is_empty().then_some(command))
+#[inline]
+pub(crate) fn write_plain_vote(
+    attempt: Attempt,
+    position: ApplyPosition,
+    writes: PlainWrites,
+    Watermark { leader_id, lowest_open }: Watermark,
+    out: &mut Vec<u8>,
+) {
+    let (kind, attempt, position) =
+        (Kind::Vote as u8, PackedAttempt::new(attempt), position.0.into());
+    let (leader_id, lowest_open) = (leader_id.into(), lowest_open.0.into());
+    let vote = PlainVote { kind, attempt, position, writes, leader_id, lowest_open };
+    out.extend_from_slice(vote.as_bytes());
 }
 
-#[inline(never)]
-fn read_other(bytes: &[u8]) -> Option<Message> {
-    let holds_command = |it: &Message| {
-        matches!(it, Message::Prepare { .. } | Message::Decide { .. } | Message::Resolve { .. })
-    };
-    postcard::from_bytes(bytes).ok().filter(|it| !holds_command(it))
+#[inline]
+pub(crate) fn write_decided(
+    attempt: Attempt,
+    window: u32,
+    committed: Option<CommitTime>,
+    result: &DecideResult,
+    out: &mut Vec<u8>,
+) {
+    let (kind, attempt) = (Kind::Decided as u8, PackedAttempt::new(attempt));
+    out.extend_from_slice(DecidedFields { kind, attempt, window: window.into() }.as_bytes());
+    committed.write(out);
+    result.write(out);
+}
+
+/// The command that takes up all these bytes, with them.
+#[inline(always)]
+fn whole<'a, T>(
+    bytes: &'a [u8],
+    read: impl FnOnce(&'a [u8]) -> Option<(T, &'a [u8])>,
+) -> Option<(T, &'a [u8])> {
+    let (command, []) = read(bytes)? else { return None };
+    Some((command, bytes))
 }

@@ -11,12 +11,13 @@ use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use kore_model::{AbortReason, Instant, RaftGroupId, Term};
 use kore_partition::{
-    Ack, ApplyPosition, Attempt, PrepareCommand, Priority, RaftGroupState, RequestIdPart,
-    ResolveCommand, SubBatch, SubBatchRef, Unordered, Vote, rare,
+    Ack, ApplyPosition, Attempt, PrepareCommand, Priority, RaftGroupState, RequestIdPart, SubBatch,
+    SubBatchRef, Unordered, Vote, rare,
 };
 
+use crate::letter::{open_prepare, open_resolve, write_plain_vote};
 use crate::read_budget::{SMALL_BYTES, UNCOUNTED_BYTES};
-use crate::{CommandKind, HeldReads, Message, ReadBudget, TimeCheck, TxnContext, Watermark};
+use crate::{CommandKind, Delivery, HeldReads, Message, TimeCheck, TxnContext, Watermark};
 
 /// Intents are checked this often, and home is asked about each one that is seen twice. Nearly all
 /// are resolved within a few milliseconds, with no Inquire.
@@ -94,14 +95,20 @@ impl ParticipantRole {
         }
     }
 
-    /// `command` is the bytes of `prepare`.
-    #[inline]
-    pub fn prepare<C>(
+    /// Returns `None` if the letter is malformed.
+    #[inline(never)]
+    pub fn prepare<C>(&mut self, letter: &[u8], cx: &mut TxnContext<C>) -> Option<()> {
+        let (prepare, command) = open_prepare(letter)?;
+        self.log_prepare(&prepare, &SubBatchRef::of(prepare.sub_batch)?, command, cx);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn log_prepare<C>(
         &mut self,
         prepare: &PrepareCommand,
         sub_batch: &SubBatchRef,
         command: &[u8],
-        reads: &mut ReadBudget,
         cx: &mut TxnContext<C>,
     ) {
         let &PrepareCommand { attempt, priority, .. } = prepare;
@@ -121,7 +128,7 @@ impl ParticipantRole {
             return self.on_prepared(attempt, Some(Vote::Conflict), cx);
         }
         let limited = match cx.state.bytes_to_read(sub_batch) {
-            Some(bytes) if self.take_room(bytes, priority, reads, cx.state) => {
+            Some(bytes) if self.take_room(bytes, priority, cx) => {
                 self.expect_reads(prepare, bytes, sub_batch)
             }
             Some(_) => {
@@ -132,16 +139,15 @@ impl ParticipantRole {
         };
         let is_checked = cx.state.needs_checked_time(sub_batch);
         let check = if is_checked { check } else { TimeCheck::default() };
-        cx.host.log(CommandKind::Prepare, check, &|out| {
-            let start = out.len();
-            match &limited {
-                Some(it) => PrepareCommand { sub_batch: it.bytes(), ..*prepare }.write(out),
-                None => out.extend_from_slice(command),
-            }
-            if is_checked {
-                PrepareCommand::mark_checked(&mut out[start..]);
-            }
-        });
+        let out = cx.host.log(CommandKind::Prepare, check);
+        let start = out.len();
+        match limited {
+            Some(it) => PrepareCommand { sub_batch: it.bytes(), ..*prepare }.write(out),
+            None => out.extend_from_slice(command),
+        }
+        if is_checked {
+            PrepareCommand::mark_checked(&mut out[start..]);
+        }
     }
 
     fn is_crowded(&self) -> bool {
@@ -169,14 +175,8 @@ impl ParticipantRole {
     }
 
     /// Takes room for what a sub-batch would read now, if there is any.
-    fn take_room(
-        &self,
-        bytes: usize,
-        priority: Priority,
-        reads: &mut ReadBudget,
-        state: &RaftGroupState,
-    ) -> bool {
-        bytes <= UNCOUNTED_BYTES || reads.take(bytes, priority, self.held_reads(state))
+    fn take_room<C>(&self, bytes: usize, priority: Priority, cx: &mut TxnContext<C>) -> bool {
+        bytes <= UNCOUNTED_BYTES || cx.host.take_reads(bytes, priority, self.held_reads(cx.state))
     }
 
     /// The values may grow before the sub-batch is applied. So this returns it with a limit that keeps it
@@ -218,12 +218,19 @@ impl ParticipantRole {
         if !has_own_limit && matches!(vote, Vote::No { reason: AbortReason::ReadsTooLarge, .. }) {
             vote = Vote::Conflict;
         }
-        let message = Message::Vote { attempt, vote, watermark: self.watermark(cx.state) };
-        cx.host.send_checked(attempt.coordinator(), message, check);
+        let (to, watermark) = (attempt.coordinator(), self.watermark(cx.state));
+        if let Vote::Yes { position, ref results } = vote
+            && let Some(writes) = results.as_plain(position)
+            && cx.host.is_checked(position, check)
+        {
+            let write = |out: &mut _| write_plain_vote(attempt, position, writes, watermark, out);
+            return cx.host.post(to, Delivery::Awaited, &write);
+        }
+        cx.host.send_checked(to, Message::Vote { attempt, vote, watermark }, check);
     }
 
     pub fn on_prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
-        let check = self.preparing.remove(&attempt).unwrap_or(self.applied_check);
+        let check = HashMap::remove(&mut self.preparing, &attempt).unwrap_or(self.applied_check);
         self.applied_check = check.max(self.applied_check);
         self.conflicts[1] += u32::from(matches!(vote, Some(Vote::Conflict)));
         // The conflict may be with an earlier attempt of the same batch, left by a former leader of
@@ -244,31 +251,32 @@ impl ParticipantRole {
         }
     }
 
-    /// `command` is the bytes of `resolve`.
-    #[inline]
+    /// Returns `None` if the letter is malformed.
+    #[inline(never)]
     pub fn resolve<C>(
         &mut self,
         from: RaftGroupId,
-        resolve: &ResolveCommand,
-        command: &[u8],
+        letter: &[u8],
         wants_ack: bool,
         cx: &mut TxnContext<C>,
-    ) {
+    ) -> Option<()> {
+        let (resolve, command) = open_resolve(letter)?;
         let (attempt, is_plain) = (resolve.attempt, resolve.is_plain());
         let is_abort = resolve.is_abort();
         if is_abort && !is_here(attempt, &self.preparing, cx.state) {
-            return;
+            return Some(());
         }
         if (wants_ack || is_abort || self.is_crowded())
             && self.resolving.try_insert(attempt, from).is_err()
         {
-            return;
+            return Some(());
         }
         // An abort must not overtake its Prepare.
         let check = is_abort.then(|| self.preparing.get(&attempt).copied()).flatten();
         let applies = resolve.position.filter(|_| !is_abort);
         let (kind, check) = (CommandKind::Resolve { applies, is_plain }, check.unwrap_or_default());
-        cx.host.log(kind, check, &|out| out.extend_from_slice(command));
+        cx.host.log(kind, check).extend_from_slice(command);
+        Some(())
     }
 
     #[inline]
@@ -295,6 +303,7 @@ impl ParticipantRole {
         if cx.now < self.next_inquiry {
             return;
         }
+        self.preparing.trim();
         let is_due = |&(attempt, position): &(Attempt, ApplyPosition)| {
             let is_old = position <= self.past_positions[REMOTE_INQUIRY_PERIODS - 1];
             (is_old || !attempt.is_remote()) && !self.resolving.contains_key(&attempt)

@@ -66,7 +66,7 @@ impl ReadBudget {
     }
 
     /// Takes `bytes` for a Raft group that has `held` already, if there is room.
-    pub(crate) fn take(&mut self, bytes: usize, priority: Priority, held: HeldReads) -> bool {
+    pub fn take(&mut self, bytes: usize, priority: Priority, held: HeldReads) -> bool {
         let is_large = bytes > SMALL_BYTES;
         let has_room = if is_large {
             self.used.admits(priority, self.limit) && held.admits(priority, PARTITION_BYTES_MAX)

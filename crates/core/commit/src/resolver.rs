@@ -83,23 +83,38 @@ impl Resolver {
         self.rounds.insert(attempt, round);
     }
 
-    /// The same for the last round of an attempt whose votes we gathered.
+    /// Starts the last round of an attempt whose votes we gathered, from our copy of its record. Only a participant
+    /// that `begins_ttl` needs the commit time.
     #[inline]
-    pub fn start_own<C>(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
-        if let Some(record) = cx.state.record(attempt) {
-            self.start_with(attempt, record.clone(), cx);
-        }
-    }
-
-    /// The same, with a copy of the record. Only that is at hand at a remote coordinator.
-    #[inline]
-    pub fn start_with<C>(&mut self, attempt: Attempt, record: TxnRecord, cx: &mut TxnContext<C>) {
+    pub fn start_with<C>(
+        &mut self,
+        attempt: Attempt,
+        record: TxnRecord,
+        begins_ttl: impl Fn(RaftGroupId) -> bool,
+        cx: &mut TxnContext<C>,
+    ) {
         let will_pass = |it| self.watermarks.will_pass(it, attempt.sequence, cx.now);
-        if !record.participants.iter().all(will_pass) {
+        if record.participants.is_empty() {
+            return;
+        } else if !record.participants.iter().all(will_pass) {
             return self.ask_for_acks(attempt, record, cx);
         }
-        for participant in &record.participants {
-            send_resolve(attempt, &record, participant, false, false, cx);
+        for participant @ &Participant { group, position, has_id, .. } in &record.participants {
+            if has_id {
+                send_resolve(attempt, &record, participant, false, false, cx);
+                continue;
+            }
+            let committed = record.committed.filter(|_| begins_ttl(group));
+            cx.host.post(group, Delivery::Unawaited, &|out| {
+                write_resolve(
+                    attempt,
+                    Some(position),
+                    &Decision::Commit(None),
+                    committed,
+                    false,
+                    out,
+                );
+            });
         }
         self.watched.push_back((attempt, cx.now + WATERMARK_WAIT, record));
     }
@@ -270,7 +285,6 @@ impl Round {
     }
 }
 
-#[inline]
 fn send_resolve<C>(
     attempt: Attempt,
     record: &TxnRecord,
@@ -281,14 +295,11 @@ fn send_resolve<C>(
 ) {
     let (decision, committed) = (record.decision(group, position), record.committed);
     let position = Some(position);
-    if matches!(decision, Decision::Commit(None)) && !is_resend {
-        cx.host.post(group, Delivery::Unawaited, &|out| {
-            write_resolve(attempt, position, &Decision::Commit(None), committed, wants_ack, out);
-        });
-    } else {
-        let message = Message::Resolve { attempt, position, decision, committed, wants_ack };
-        cx.host.send(group, message, is_resend);
-    }
+    cx.host.send(
+        group,
+        Message::Resolve { attempt, position, decision, committed, wants_ack },
+        is_resend,
+    );
 }
 
 /// The ranges that have exactly these attempts.
@@ -301,6 +312,6 @@ fn runs_of(attempts: &[Attempt]) -> impl Iterator<Item = ForgetCommand> {
 
 fn log_forgets<C>(runs: &[ForgetCommand], cx: &mut TxnContext<C>) {
     for run in runs {
-        cx.host.log(CommandKind::Forget, TimeCheck::default(), &|out| run.write(out));
+        run.write(cx.host.log(CommandKind::Forget, TimeCheck::default()));
     }
 }

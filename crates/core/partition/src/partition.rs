@@ -250,6 +250,11 @@ impl RaftGroupState {
         self.dropped.contains(&collection)
     }
 
+    #[inline]
+    pub fn has_any_dropped(&self) -> bool {
+        !self.dropped.is_empty()
+    }
+
     /// Something that the sub-batch, which may be for any Raft group, uses and this one has
     /// dropped.
     pub fn dropped_part_of(&self, sub_batch: &crate::SubBatchRef) -> Option<Collection> {

@@ -42,6 +42,7 @@ impl Leaps {
         SkippedTime { until: self.until, total: span(self.total_ms()) }
     }
 
+    #[inline(always)]
     pub(crate) fn merge(self, other: Self) -> Self {
         let (epoch, set_ms) = (self.epoch, self.set_ms).max((other.epoch, other.set_ms));
         Self {

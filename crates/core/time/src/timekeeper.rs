@@ -220,14 +220,17 @@ impl Timekeeper {
     }
 
     /// The log may have heard of a leap before our node, and never takes one back.
+    #[inline(always)]
     fn leaps(&self, node: &NodeTime) -> Leaps {
         Leaps { until: self.leaps.until, ..self.leaps.merge(node.leaps()) }
     }
 
+    #[inline]
     fn date(&self, node: &NodeTime) -> ClockBounds {
         node.ours.elapsed.shift(self.leaps(node).set_ms)
     }
 
+    #[inline]
     fn has_news(&self, node: &NodeTime) -> bool {
         let leaps = Leaps { unlogged_ms: self.leaps.unlogged_ms, ..self.leaps(node) };
         self.least_stop.is_some() || leaps != self.leaps

@@ -248,8 +248,17 @@ impl BatchPlan {
 
     /// A table or stream that it uses, and whose drop is in this Raft group's log.
     pub fn first_dropped(&self, state: &RaftGroupState) -> Option<Collection> {
+        if !state.has_any_dropped() {
+            return None;
+        }
         let mut all = self.away.iter().chain([&self.own]);
         all.find_map(|it| state.dropped_part_of(&self.sub_batch_ref(it)))
+    }
+
+    /// Whether this participant's sub-batch puts a row with a TTL that counts from the commit.
+    #[inline]
+    pub(crate) fn begins_ttl_at(&self, group: RaftGroupId) -> bool {
+        self.away.iter().any(|it| it.group == group && self.sub_batch_ref(it).begins_ttl())
     }
 
     /// A dropped stream of which this batch of a group's coordinator reads or sets a committed offset.

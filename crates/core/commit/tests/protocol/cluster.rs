@@ -126,9 +126,8 @@ impl Cluster {
     }
 
     pub fn deliver(&mut self, leader_id: LeaderId, envelope: Envelope) {
-        let reads = &mut kore_commit::ReadBudget::new(0, []);
         self.act(leader_id, |leader, cx| {
-            leader.receive(envelope.from, &envelope.message.letter(), reads, cx).unwrap()
+            leader.receive(envelope.from, &envelope.message.letter(), cx).unwrap()
         });
     }
 

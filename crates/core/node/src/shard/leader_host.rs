@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use kore_commit::{
-    CommandKind, Delivery, LETTER_PAYLOAD_MAX, Message, TimeCheck, TxnContext, TxnHost, Writer,
+    CommandKind, Delivery, HeldReads, LETTER_PAYLOAD_MAX, Message, TimeCheck, TxnContext, TxnHost,
+    Writer,
 };
-use kore_model::{NotAttempted, RaftGroupId, Response};
-use kore_partition::{Attempt, RaftGroupCommand, RaftGroupState};
+use kore_model::{NodeId, NotAttempted, RaftGroupId, Response};
+use kore_partition::{ApplyPosition, Attempt, Priority, RaftGroupCommand, RaftGroupState};
 
 use super::entry::PendingEntries;
 use super::hot_partition::HotPartitionDetector;
@@ -99,6 +100,15 @@ impl LeaderHost<'_, '_> {
         LetterSource { from, origin, relayed: false, reservation: self.reservation }
     }
 
+    #[cold]
+    fn post_copy(&mut self, node: NodeId, to: RaftGroupId, is_unawaited: bool, letter: Writer) {
+        let source = self.source();
+        self.cx
+            .run_for(node, is_unawaited)
+            .into_iter()
+            .for_each(|run| source.enclose(to, run, letter));
+    }
+
     #[inline(never)]
     fn send_rare(&mut self, to: RaftGroupId, message: Message, is_resend: bool) {
         let source = self.source();
@@ -119,7 +129,7 @@ impl LeaderHost<'_, '_> {
 }
 
 impl TxnHost<Requester> for LeaderHost<'_, '_> {
-    fn log(&mut self, kind: CommandKind, mut check: TimeCheck, command: Writer) {
+    fn log(&mut self, kind: CommandKind, mut check: TimeCheck) -> &mut Vec<u8> {
         let (LeaderOutput { entries, time, rounds, hot_detector, .. }, now) =
             (&mut *self.output, self.cx.now.instant);
         match kind {
@@ -131,7 +141,7 @@ impl TxnHost<Requester> for LeaderHost<'_, '_> {
             _ => {}
         }
         time.note_awaited(check);
-        command(entries.open(kind.into(), check, rounds.confirmed(), now));
+        entries.open(kind.into(), check, rounds.confirmed(), now)
     }
 
     fn propose(&mut self, command: RaftGroupCommand) {
@@ -141,12 +151,12 @@ impl TxnHost<Requester> for LeaderHost<'_, '_> {
     fn post(&mut self, to: RaftGroupId, delivery: Delivery, letter: Writer) {
         let (source, is_resend) = (self.source(), delivery == Delivery::Resent);
         let (node, detour) = super::routes::choose_path(source.from, to, is_resend, self.cx);
-        let mut next = node;
-        while let Some(node) = next {
-            if let Some(run) = self.cx.run_for(node, delivery == Delivery::Unawaited) {
-                source.enclose(to, run, letter);
-            }
-            next = detour.filter(|&detour| detour != node);
+        let is_unawaited = delivery == Delivery::Unawaited;
+        if let Some(run) = node.and_then(|node| self.cx.run_for(node, is_unawaited)) {
+            source.enclose(to, run, letter);
+        }
+        if let Some(detour) = detour {
+            self.post_copy(detour, to, is_unawaited, letter);
         }
     }
 
@@ -177,6 +187,14 @@ impl TxnHost<Requester> for LeaderHost<'_, '_> {
         let (Requester::Batch(caller) | Requester::Get(caller)) = caller;
         let is_led = self.cx.state.routes.is_led(late, self.cx.now.instant);
         self.cx.refuse(caller, if is_led { BUSY } else { NotAttempted::unavailable(late) });
+    }
+
+    fn take_reads(&mut self, bytes: usize, priority: Priority, held: HeldReads) -> bool {
+        self.cx.state.read_budget.take(bytes, priority, held)
+    }
+
+    fn is_checked(&mut self, position: ApplyPosition, check: TimeCheck) -> bool {
+        self.output.time.is_checked(position, check, &self.output.rounds, self.cx)
     }
 
     fn check_time(&mut self) -> TimeCheck {

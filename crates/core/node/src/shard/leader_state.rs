@@ -186,7 +186,7 @@ impl LeaderState {
     }
 
     /// Returns `None` if the letter is malformed.
-    #[inline]
+    #[inline(always)]
     pub fn receive(
         &mut self,
         from: RaftGroupId,
@@ -194,10 +194,7 @@ impl LeaderState {
         state: &RaftGroupState,
         cx: &mut Context,
     ) -> Option<()> {
-        let mut reads = cx.state.read_budget;
-        let taken = self.call(state, cx, |leader, cx| leader.receive(from, letter, &mut reads, cx));
-        cx.state.read_budget = reads;
-        taken
+        self.call(state, cx, |leader, cx| leader.receive(from, letter, cx))
     }
 
     /// Tells two-phase commit the result of an applied command.

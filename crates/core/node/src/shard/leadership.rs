@@ -66,7 +66,7 @@ impl RaftGroupReplica {
 
     /// Handles the letter if we lead. Otherwise relays it to the leader, or holds it until there is one.
     /// Returns `None` if it is malformed.
-    #[inline]
+    #[inline(always)]
     pub fn admit_letter(
         &mut self,
         source: &LetterSource,
@@ -77,9 +77,7 @@ impl RaftGroupReplica {
         let Some(leader_state) = self.leadership.state.as_mut().filter(|_| is_open) else {
             return self.relay_or_hold(source, letter, cx);
         };
-        if source.reservation > 0 && !state.reservations().has_version(source.reservation)
-            || leader_state.numbering.conflicts(state, &cx.state.map)
-        {
+        if !leader_state.numbering.accepts(source.reservation, state, &cx.state.map) {
             return Some(());
         }
         if Message::is_prepare(letter)

@@ -424,7 +424,7 @@ impl Shard {
     }
 
     /// Handles a letter for the leader of the group `id`. Returns `None` if it is malformed.
-    #[inline]
+    #[inline(never)]
     pub fn receive_letter(
         &mut self,
         from: NodeId,
@@ -446,7 +446,7 @@ impl Shard {
         let mut taken = Some(());
         self.replicas.visit(id, |replica| {
             taken = replica.admit_letter(source, letter, cx);
-            replica.leadership.state.as_ref().is_none_or(|it| it.has_work())
+            !replica.is_ready && replica.leadership.state.as_ref().is_none_or(|it| it.has_work())
         });
         taken
     }

@@ -10,7 +10,7 @@
 //!   drops what the lost history had made.
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::Reservations;
+use kore_model::{LogIndex, Reservations};
 use kore_partition::{RaftGroupCommand, RaftGroupState};
 use tracing::warn;
 
@@ -27,6 +27,8 @@ pub(super) struct NumberingCheck {
     pub settled: u64,
     /// The version of the last reservation, by the control group's leader.
     pub confirmed: Option<u64>,
+    /// The Raft group's index, and the reservation of a letter that was then found to be of its history.
+    accepted: Option<(LogIndex, u64)>,
 }
 
 impl NumberingCheck {
@@ -34,7 +36,7 @@ impl NumberingCheck {
     pub fn agrees(&mut self, state: &RaftGroupState, map: &ClusterMap) -> bool {
         if self.map_version != map.version {
             let (reservations, settled) = (map.reservations.clone(), map.settled_reservation());
-            *self = Self { map_version: map.version, reservations, settled, confirmed: None };
+            *self = Self { map_version: map.version, reservations, settled, ..Self::default() };
         }
         state.reservations().last_version() == self.reservations.last_version()
     }
@@ -44,6 +46,18 @@ impl NumberingCheck {
         !self.agrees(state, map)
             && (state.reservations().first_missing_from(&self.reservations))
                 .is_some_and(|number| self.has_more(state) || map.names_number_above(number))
+    }
+
+    /// Whether our map, and a letter with this `reservation`, are both of the Raft group's history.
+    #[inline]
+    pub fn accepts(&mut self, reservation: u64, state: &RaftGroupState, map: &ClusterMap) -> bool {
+        let asked = Some((state.index(), reservation));
+        if self.map_version != map.version || self.accepted != asked {
+            let is_foreign = reservation > 0 && !state.reservations().has_version(reservation);
+            let conflicts = self.conflicts(state, map);
+            self.accepted = asked.filter(|_| !is_foreign && !conflicts);
+        }
+        self.accepted == asked
     }
 
     /// Returns the command that makes the Raft group agree with the map, if it may be proposed. In

@@ -98,10 +98,10 @@ impl ReplicaTable {
     /// true.
     #[inline]
     pub fn visit(&mut self, id: RaftGroupId, visit: impl FnOnce(&mut RaftGroupReplica) -> bool) {
-        if let RaftGroupSlot::Present(at) = self.slot(id)
-            && visit(&mut self.replicas[at as usize])
-        {
-            self.mark_ready(id);
+        let RaftGroupSlot::Present(at) = self.slot(id) else { return };
+        let replica = &mut self.replicas[at as usize];
+        if visit(replica) && !std::mem::replace(&mut replica.is_ready, true) {
+            self.ready.push(id);
         }
     }
 

@@ -136,9 +136,22 @@ impl LeaderTime {
             .map_or(0, |(&round, _)| round)
     }
 
+    /// Whether the intent at `position` was stamped by a time that has been checked, and still stands.
+    #[inline]
+    pub fn is_checked(
+        &self,
+        position: ApplyPosition,
+        round: u64,
+        rounds: &Rounds,
+        cx: &Context,
+    ) -> bool {
+        round <= rounds.confirmed()
+            && position > self.settled_at
+            && self.keeper.is_settled(node_time(cx))
+    }
+
     /// Whether the vote may be sent, which it may not if it begins a TTL by a time that has yet to be checked. If
     /// that time may have been stale, the vote becomes a conflict, and the batch is prepared again.
-    #[inline]
     pub fn may_send(
         &mut self,
         message: &mut Message,
@@ -149,17 +162,14 @@ impl LeaderTime {
     ) -> bool {
         let Message::Vote { attempt, vote, .. } = message else { return true };
         let Vote::Yes { position, .. } = *vote else { return true };
-        let is_checked = round <= rounds.confirmed();
-        let may_be_stale = position <= self.settled_at;
-        if (may_be_stale || !is_checked || !self.keeper.is_settled(node_time(cx)))
-            && state.begins_ttl(*attempt)
-        {
+        if !self.is_checked(position, round, rounds, cx) && state.begins_ttl(*attempt) {
+            let may_be_stale = position <= self.settled_at;
             if may_be_stale {
                 *vote = Vote::Conflict;
             }
             return may_be_stale;
         }
-        if !is_checked {
+        if round > rounds.confirmed() {
             let lowest = self.unchecked.entry(round).or_insert(position);
             *lowest = position.min(*lowest);
         }

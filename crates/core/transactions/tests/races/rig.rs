@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use kore_commit::{BatchPlan, Message, ReadBudget, TxnAction, TxnContext, TxnLeader};
+use kore_commit::{BatchPlan, Message, TxnAction, TxnContext, TxnLeader};
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
 use kore_model::transaction::{TransactionBatch, TransactionRequest};
 use kore_model::*;
@@ -265,11 +265,9 @@ impl Rig {
                 {
                     self.delayed.as_mut().unwrap().push((from, action))
                 }
-                TxnAction::Send { to, message } => self.act(to, |leader, cx| {
-                    leader
-                        .receive(from, &message.letter(), &mut ReadBudget::new(0, []), cx)
-                        .unwrap()
-                }),
+                TxnAction::Send { to, message } => {
+                    self.act(to, |leader, cx| leader.receive(from, &message.letter(), cx).unwrap())
+                }
                 TxnAction::Reply { response, .. } => reply = Some(response),
                 other => panic!("{other:?}"),
             }
