@@ -21,5 +21,7 @@ Each row is the meter's count with 48 groups, before and after that step alone. 
 |---|--:|---|
 | flat sub-batches | 8,300 | [flat-sub-batches](flat-sub-batches.md) |
 | the one-pass planner | 3,100 | the same |
+| letters in place, watermarks and the coordinator's ring, which were built as one | 23,900 | [letters](letters.md), [watermarks](watermarks.md) |
+| a handler for each kind of letter, and plain votes that are never an enum | 1,600 | [letters](letters.md) |
 | a sweep in one pass | 2,700 | [one-pass-sweep](one-pass-sweep.md) |
 | a round of ReadIndex counts its answers before it looks at them | 200 | |
