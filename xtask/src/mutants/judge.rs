@@ -23,6 +23,8 @@ pub enum Judge {
     Lib(String, String),
     /// A test in `crates/io/storage/tests/storage`.
     Storage(String),
+    /// A test in `crates/core/partition/tests/checkpoint.rs`.
+    Checkpoint(String),
     /// A test in `crates/core/time/tests/model`.
     Time(String),
     /// A test in `crates/core/transactions/tests/races`.
@@ -82,6 +84,7 @@ impl Judge {
             // With the features that the cluster tests have, so that both share one build.
             Self::Lib(package, name) => test(&format!("-p kore-cli -p {package} --lib"), name),
             Self::Storage(name) => test("-p kore-storage --test storage", name),
+            Self::Checkpoint(name) => test("-p kore-partition --test checkpoint", name),
             Self::Time(name) => test("-p kore-time --test model", name),
             Self::Race(name) => test("-p kore-transactions --test races", name),
             Self::Cluster(name) => test("-p kore-cli --test cluster", name),
@@ -121,6 +124,7 @@ impl fmt::Display for Judge {
             | Self::Control(name)
             | Self::Lib(_, name)
             | Self::Storage(name)
+            | Self::Checkpoint(name)
             | Self::Time(name)
             | Self::Race(name)
             | Self::Cluster(name) => {

@@ -7,6 +7,7 @@ mod batch;
 mod bundle;
 mod catalog;
 pub mod changes;
+mod checkpoint_target;
 mod compaction;
 mod cut;
 mod early_dates;
@@ -46,6 +47,7 @@ pub use catalog::{
     Catalog, Collection, Compaction, Name, PRODUCER_ROW_HEAD_BYTES, PRODUCERS, PRODUCERS_ID,
     Retention, StreamInfo, TopicConfigs,
 };
+pub use checkpoint_target::CheckpointTarget;
 pub use compaction::CompactionProgress;
 pub use cut::{
     CutId, CutRequest, CutResponse, CutState, FenceChange, LogEnd, PromotionId, RestorePoint,

@@ -46,18 +46,22 @@ pub struct SnapshotChunk {
 pub enum CheckpointTask {
     /// Set aside disk for a new file of about this size, until the file is complete or refused.
     Reserve { bytes: u64 },
-    /// Append these blocks to the file. If `fresh`, start a new file, which replaces the old one when
-    /// its first checkpoint is complete.
+    /// Append these blocks to the target.
     ///
     /// With `end_offsets`, the blocks complete a checkpoint: first sync the Raft group's events up
     /// to those offsets, and then the file. After a crash the file ends with a complete checkpoint,
     /// this one or an earlier one.
     ///
-    /// A full disk only delays a write to the old file, but ends a new one with
+    /// A full disk only delays a write to the old files, but ends a new base with
     /// [`Input::CheckpointRefused`].
     ///
     /// The driver may hold its answer back for `pause`, which leaves the shard and the disk to others.
-    Write { fresh: bool, blocks: Vec<Bytes>, end_offsets: Option<EndOffsets>, pause: Duration },
+    Write {
+        target: kore_model::CheckpointTarget,
+        blocks: Vec<Bytes>,
+        end_offsets: Option<EndOffsets>,
+        pause: Duration,
+    },
     /// Read the file for the node `to`, which may be this one, from the cursor or else from the
     /// start. Read at least one block if there is one.
     Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },

@@ -8,6 +8,8 @@ pub const RARE_PATHS: &[&str] = &[
     "a checkpoint had to outrun its partition",
     "a checkpoint was found damaged",
     "a checkpoint did not fit on the disk",
+    "a checkpoint dropped segments",
+    "a checkpoint promoted rows to its base",
     "a copy joined its batch in flight",
     "a damaged log was repaired",
     "a damaged node kept a partition that its map lacked",

@@ -20,6 +20,7 @@ use kore_model::{
 use kore_time::{DeletionDelays, Starts};
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint_segments::SegmentId;
 use crate::codec::Codec;
 use crate::entry::MALFORMED;
 use crate::event_ages::EventAging;
@@ -47,7 +48,7 @@ pub(crate) enum Item<'a> {
     Row(TableId, #[serde(borrow)] RowRef<'a>),
     /// The row with this key has been deleted.
     Tombstone(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
-    RequestId(RequestIdDelta),
+    RequestId(RequestIdDelta<'a>),
     Intent(Attempt, Intent),
     /// One entry of a lock's queue. They are written in the queue's order.
     Lock(LockTarget, Attempt, LockMode),
@@ -80,6 +81,10 @@ pub(crate) enum Item<'a> {
     /// It follows [`Self::EventAging`].
     EarlyDates(kore_model::EarlyDates),
     FirstSends(FirstSends),
+    /// The first item of a segment.
+    Segment(SegmentId),
+    /// It ends a promotion. The checkpoints before this index lack what the dropped segments had.
+    ExactFrom(LogIndex),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -115,6 +120,8 @@ pub struct CheckpointSlice {
     pub blocks: Vec<Vec<u8>>,
     /// Whether these blocks complete a checkpoint.
     pub is_complete: bool,
+    /// Their size.
+    pub bytes: usize,
 }
 
 /// Rebuilds a Raft group from the blocks of its checkpoints.
@@ -130,11 +137,13 @@ pub struct CheckpointLoader {
     fenced_for: Vec<kore_model::PromotionId>,
     fence_passes_reads: bool,
     delays: DeletionDelays,
+    /// See [`Item::ExactFrom`].
+    exact_from: LogIndex,
     is_complete: bool,
 }
 
 impl<'a> Item<'a> {
-    fn of_table(id: TableId, change: TableDelta<'a>) -> Self {
+    pub(crate) fn of_table(id: TableId, change: TableDelta<'a>) -> Self {
         match change {
             TableDelta::Expired(last) => Self::Expired(id, last),
             TableDelta::Tombstone(key) => Self::Tombstone(id, key),
@@ -144,15 +153,20 @@ impl<'a> Item<'a> {
 }
 
 impl CheckpointSlice {
-    /// Appends the item, and returns its size in bytes.
-    fn push(&mut self, item: &Item) -> usize {
+    /// Appends the item, and returns the size of all the blocks.
+    #[inline(always)]
+    pub(crate) fn push(&mut self, item: &Item) -> usize {
         if self.blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
             self.blocks.push(Vec::with_capacity(BLOCK_CAPACITY));
         }
         let block = self.blocks.last_mut().expect("there is a block with room");
         let before = block.len();
-        item.write(block);
-        block.len() - before
+        match item {
+            Item::RequestId(RequestIdDelta::Outcomes(run)) => run.write_item(block),
+            _ => item.write(block),
+        }
+        self.bytes += block.len() - before;
+        self.bytes
     }
 }
 
@@ -161,6 +175,7 @@ impl RaftGroupState {
     pub fn start_full_checkpoint(&mut self) {
         self.tables.values_mut().for_each(Table::mark_all_dirty);
         self.request_ids.mark_all_dirty();
+        self.segments = Default::default();
     }
 
     /// The number of changes that must be written before the checkpoint can end.
@@ -172,34 +187,25 @@ impl RaftGroupState {
     pub fn checkpoint_slice(&mut self, budget: usize) -> CheckpointSlice {
         let (mut slice, is_last) = self.unfinished_slice(budget);
         if is_last {
+            let before = slice.bytes;
             self.push_end(&mut slice);
+            self.segments.add_bytes(slice.bytes - before);
         }
         slice
     }
 
     /// Like [`Self::checkpoint_slice`], but it never ends the checkpoint. It says whether it could have.
     pub fn unfinished_slice(&mut self, budget: usize) -> (CheckpointSlice, bool) {
-        let (mut slice, mut spent) = (CheckpointSlice::default(), 0);
-        let mut push = |item: Item| {
-            spent += slice.push(&item);
-            spent < budget
-        };
-        let mut has_room = true;
-        for (&id, table) in &mut self.tables {
-            if has_room {
-                table.save(|change| {
-                    has_room = push(Item::of_table(id, change));
-                    has_room
-                });
-            }
+        let (mut slice, head) = (CheckpointSlice::default(), self.segments.head());
+        if let Some(id) = self.segments.unopened() {
+            slice.push(&Item::Segment(id));
         }
-        if has_room {
-            self.request_ids.save(|change| {
-                has_room = push(Item::RequestId(change));
-                has_room
-            });
-        }
-        (slice, has_room)
+        let is_last =
+            self.tables.iter_mut().all(|(&id, table)| {
+                table.save(head, |change| slice.push(&Item::of_table(id, change)) < budget)
+            }) && self.request_ids.save(head, |it| slice.push(&Item::RequestId(it)) < budget);
+        self.segments.add_bytes(slice.bytes);
+        (slice, is_last)
     }
 
     /// The blocks that would complete a checkpoint now. Nothing is marked as saved, so the
@@ -295,22 +301,30 @@ impl CheckpointLoader {
             fenced_for: Vec::new(),
             fence_passes_reads: false,
             delays: DeletionDelays::default(),
+            exact_from: LogIndex(0),
             is_complete: true,
         }
     }
 
     /// Loads the next block. Blocks must come in the order in which they were written.
     pub fn load(&mut self, mut block: &[u8]) -> postcard::Result<()> {
+        let bytes = block.len();
         while !block.is_empty() {
             let item;
             (item, block) = postcard::take_from_bytes(block)?;
-            self.is_complete = matches!(item, Item::End(_));
-            let state = &mut self.state;
+            self.is_complete = matches!(&item, Item::End(end) if end.index >= self.exact_from);
+            let (segment, state) = (self.state.segments.head(), &mut self.state);
+            let mut load = |table, change| state.table_mut(table).load(change, segment);
             match item {
-                Item::Row(table, row) => state.table_mut(table).load(row),
-                Item::Tombstone(table, key) => state.table_mut(table).load_tombstone(key),
-                Item::Expired(table, last) => state.table_mut(table).load_expired(last),
-                Item::RequestId(change) => self.state.request_ids.load(change),
+                Item::Row(table, row) => load(table, TableDelta::Row(row)),
+                Item::Tombstone(table, key) => load(table, TableDelta::Tombstone(key)),
+                Item::Expired(table, last) => load(table, TableDelta::Expired(last)),
+                Item::RequestId(change) => state.request_ids.load(change, segment),
+                Item::Segment(id) => state.segments.push(id),
+                Item::ExactFrom(index) => {
+                    self.exact_from = index;
+                    state.segments.count_drop();
+                }
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
                     return Err(MALFORMED);
                 }
@@ -352,6 +366,7 @@ impl CheckpointLoader {
                 Item::End(end) => self.load_end(end),
             }
         }
+        self.state.segments.add_bytes(bytes);
         Ok(())
     }
 

@@ -12,6 +12,7 @@
 mod accepted_gaps;
 mod changes;
 mod checkpoint;
+mod checkpoint_segments;
 pub mod codec;
 mod command;
 mod counter;
@@ -64,6 +65,7 @@ mod unordered;
 mod unsettled;
 
 pub use checkpoint::{CheckpointLoader, CheckpointSlice, without_term_history};
+pub use checkpoint_segments::{CHECKPOINT_SEGMENTS_MAX, CheckpointSegments};
 pub use command::{
     ApplyPosition, Attempt, Decide, Decision, Priority, RaftGroupCommand, SessionId,
 };

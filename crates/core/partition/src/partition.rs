@@ -70,6 +70,7 @@ pub struct RaftGroupState {
     pub(crate) dropped_orders: DroppedOrders,
     pub(crate) tears: TearDetector,
     pub(crate) snapshots: Snapshots,
+    pub(crate) segments: crate::CheckpointSegments,
     /// See [`Self::unload`].
     pub(crate) unloaded: Option<LoadedSize>,
 }
@@ -122,6 +123,7 @@ impl RaftGroupState {
             dropped_orders: DroppedOrders::default(),
             tears: TearDetector::new(layout),
             snapshots: Snapshots::default(),
+            segments: Default::default(),
             unloaded: None,
         }
     }

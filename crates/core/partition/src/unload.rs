@@ -34,7 +34,7 @@ impl RaftGroupState {
     pub fn reload(&mut self, mut saved: Self) {
         assert_eq!((saved.term, saved.index), (self.term, self.index), "it is another state");
         (self.tables, self.unloaded) = (take(&mut saved.tables), None);
-        self.request_ids = saved.request_ids;
+        (self.request_ids, self.segments) = (saved.request_ids, saved.segments);
     }
 
     pub(crate) fn assert_is_loaded(&self) {

@@ -1,6 +1,7 @@
 //! Whatever is applied between its slices, a checkpoint loads as the state at its end.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,9 +10,9 @@ use kore_model::{
     Catalog, CopyDate, Layout, Mutation, RaftGroupId, TableId, Term, Timestamp, Version,
 };
 use kore_partition::{
-    ApplyPosition, Attempt, BatchPart, CheckpointLoader, Decide, EntryBuilder, IdLifetime,
-    LocalRead, PartResults, Participants, Priority, RaftGroupCommand, RaftGroupState,
-    RequestIdPart, RowKey, SubBatch, SubBatchHeader, TimeBounds,
+    ApplyPosition, Attempt, BatchPart, CHECKPOINT_SEGMENTS_MAX, CheckpointLoader, Decide,
+    EntryBuilder, IdLifetime, LocalRead, PartResults, Participants, Priority, RaftGroupCommand,
+    RaftGroupState, RequestIdPart, RowKey, SubBatch, SubBatchHeader, TimeBounds,
 };
 use kore_time::legacy::Retime;
 use proptest::prelude::*;
@@ -26,8 +27,94 @@ enum Step {
     Delete { key: u8 },
     Expire { after_ms: u64 },
     Retime { by_ms: i64, since: u64 },
-    Save { budget: usize },
+    Save { budget: usize, plan: Plan, restarts: bool },
     StartFullCheckpoint,
+}
+
+/// What a checkpoint does, if this is its first slice.
+#[derive(Clone, Copy, Debug, Default)]
+struct Plan {
+    starts_segment: bool,
+    /// It drops this many segments, or as many as it can.
+    drops: Option<usize>,
+}
+
+type Blocks = Vec<Vec<u8>>;
+
+/// A group's checkpoint files, written as a shard writes them.
+#[derive(Default)]
+struct Files {
+    base: Blocks,
+    segments: Vec<Blocks>,
+    promoted: Blocks,
+    /// What is left to do of the checkpoint that is under way.
+    plan: Option<Plan>,
+    is_promoting: bool,
+}
+
+impl Files {
+    fn blocks(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.base.iter().chain(self.segments.iter().flatten())
+    }
+
+    /// Writes one slice, and returns whether that ended a checkpoint.
+    fn save(&mut self, state: &mut RaftGroupState, budget: usize, next: Plan) -> bool {
+        let plan = self.plan.get_or_insert_with(|| {
+            let count = self.segments.len();
+            let starts_segment =
+                next.starts_segment && !self.base.is_empty() && count < CHECKPOINT_SEGMENTS_MAX;
+            let most = (count > 0).then(|| count - usize::from(!starts_segment));
+            let drops = next.drops.zip(most).map(|(wanted, most)| wanted.min(most));
+            self.is_promoting = drops.is_some();
+            Plan { starts_segment, drops }
+        });
+        if let Some(count) = plan.drops.filter(|_| self.is_promoting) {
+            let (slice, is_last) = state.promotion_slice(count, budget);
+            self.promoted.extend(slice.blocks);
+            self.is_promoting = !is_last;
+            return false;
+        }
+        if std::mem::take(&mut plan.starts_segment) {
+            state.start_checkpoint_segment();
+            self.segments.push(Vec::new());
+        }
+        let slice = state.checkpoint_slice(budget);
+        self.segments.last_mut().unwrap_or(&mut self.base).extend(slice.blocks);
+        if let Some(count) = self.plan.take_if(|_| slice.is_complete).and_then(|it| it.drops) {
+            let (bytes, last) = state.drop_checkpoint_segments(count, state.index());
+            assert_eq!(bytes, self.segments.drain(..count).flatten().map(|it| it.len()).sum());
+            self.base.extend(self.promoted.drain(..).chain(last.blocks));
+        }
+        slice.is_complete
+    }
+}
+
+fn load<'a>(blocks: impl IntoIterator<Item = &'a Vec<u8>>) -> Option<RaftGroupState> {
+    let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), WINDOW);
+    blocks.into_iter().for_each(|block| loader.load(block).unwrap());
+    loader.finish()
+}
+
+/// Covers the rows and the request IDs, with their order and the times until which they are kept.
+fn hash(state: &RaftGroupState) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(state)
+}
+
+/// Few keys go through many checkpoints, so that they have copies in the base and in several segments.
+fn step_among_segments() -> impl Strategy<Value = Step> {
+    let plan = (prop::bool::weighted(0.6), prop::option::weighted(0.5, 0..3usize))
+        .prop_map(|(starts_segment, drops)| Plan { starts_segment, drops });
+    let budget = prop_oneof![1..60usize, Just(1 << 20)];
+    prop_oneof![
+        60 => (0..8u8, 0..20usize, any::<bool>(), any::<bool>())
+            .prop_map(|(key, len, ttl, chosen)| Step::Put { key, len, ttl, chosen }),
+        15 => (0..8u8).prop_map(|key| Step::Delete { key }),
+        30 => (0..600u64).prop_map(|after_ms| Step::Expire { after_ms }),
+        6 => (-900..900i64, 0..100u64).prop_map(|(by_ms, since)| Step::Retime { by_ms, since }),
+        140 => (budget, plan, prop::bool::weighted(0.2))
+            .prop_map(|(budget, plan, restarts)| Step::Save { budget, plan, restarts }),
+        1 => Just(Step::StartFullCheckpoint),
+    ]
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -38,7 +125,7 @@ fn step() -> impl Strategy<Value = Step> {
         3 => (0..KEYS).prop_map(|key| Step::Delete { key }),
         2 => (0..900u64).prop_map(|after_ms| Step::Expire { after_ms }),
         1 => (-900..900i64, 0..100u64).prop_map(|(by_ms, since)| Step::Retime { by_ms, since }),
-        5 => prop_oneof![1..200usize, Just(1 << 20)].prop_map(|budget| Step::Save { budget }),
+        5 => prop_oneof![1..200usize, Just(1 << 20)].prop_map(|budget| Step::Save { budget, plan: Plan::default(), restarts: true }),
         1 => Just(Step::StartFullCheckpoint),
     ]
 }
@@ -75,83 +162,107 @@ fn value(state: &RaftGroupState, key: u8) -> Option<(Bytes, Option<Timestamp>)> 
 proptest! {
     #[test]
     fn a_checkpoint_loads_as_the_state_at_its_end(steps in prop::collection::vec(step(), 0..150)) {
-        let mut state = RaftGroupState::new(ID, Layout::new(512, None), WINDOW);
-        let (mut blocks, mut ids, mut lasting) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let mut now = Timestamp(1_000_000);
-        let mut created = now;
-        for (sequence, step) in (0u64..).zip(steps) {
-            // IDs are dated by a time that is never set back.
-            created = created.max(now);
-            let mut id = |chosen: bool| {
-                // Chosen IDs come round again, before and after they are forgotten.
-                let (digest, lifetime) = match chosen {
-                    true => (u128::MAX - u128::from(sequence % 5), IdLifetime::Chosen { keep: WINDOW }),
-                    false => (sequence.into(), IdLifetime::Generated { created }),
-                };
-                let id = RequestIdPart { digest: digest.to_be_bytes(), fingerprint: [0; 8], lifetime };
-                ids.push(id);
-                id
-            };
-            let command = match step {
-                Step::Put { key, len, ttl, chosen } => {
-                    let (value, id) = (Bytes::from(vec![sequence as u8; len]), id(chosen));
-                    if state.duplicate(&id).is_none() {
-                        lasting.insert(key, (!ttl).then(|| Some((value.clone(), None))));
-                    }
-                    write(sequence, key, Mutation::Put { value, ttl: ttl.then_some(WINDOW) }, id)
-                }
-                Step::Delete { key } => {
-                    lasting.insert(key, Some(None));
-                    write(sequence, key, Mutation::Delete, id(false))
-                }
-                Step::Expire { after_ms } => {
-                    now.0 += after_ms;
-                    RaftGroupCommand::Sweep
-                }
-                Step::Retime { by_ms, since } => {
-                    now = now.moved(by_ms);
-                    let (time, since) = (TimeBounds { earliest: now, latest: now }, Version(since));
-                    let (basis, older_ms) = (Default::default(), by_ms.min(0));
-                    RaftGroupCommand::Retime(Retime { basis, time, since, older_ms, newer_ms: by_ms }.into())
-                }
-                Step::StartFullCheckpoint => {
-                    state.start_full_checkpoint();
-                    blocks.clear();
-                    continue;
-                }
-                Step::Save { budget } => {
-                    // A backup takes the blocks so far, even in the middle of a checkpoint.
-                    let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), WINDOW);
-                    let unsaved = state.unsaved_blocks();
-                    blocks.iter().chain(&unsaved).for_each(|block: &Vec<u8>| loader.load(block).unwrap());
-                    let copy = loader.finish().unwrap();
-                    prop_assert_eq!(copy.stats(), state.stats());
-                    prop_assert!((0..KEYS).all(|key| value(&copy, key) == value(&state, key)));
-                    prop_assert!(ids.iter().all(|id| copy.duplicate(id) == state.duplicate(id)));
+        check_loading(steps)?;
+    }
 
-                    let slice = state.checkpoint_slice(budget);
-                    blocks.extend(slice.blocks);
-                    let mut loader = CheckpointLoader::new(ID, Layout::new(512, None), WINDOW);
-                    blocks.iter().for_each(|block| loader.load(block).unwrap());
-                    let loaded = loader.finish();
-                    prop_assert_eq!(loaded.is_some(), slice.is_complete);
-                    if let Some(loaded) = loaded {
-                        prop_assert_eq!(loaded.stats(), state.stats());
-                        prop_assert!((0..KEYS).all(|key| value(&loaded, key) == value(&state, key)));
-                        prop_assert!(ids.iter().all(|id| loaded.duplicate(id) == state.duplicate(id)));
-                        // It goes on from the same blocks, as after a restart.
+    #[test]
+    fn a_checkpoint_loads_as_the_state_at_its_end_whichever_segments_are_dropped(
+        steps in prop::collection::vec(step_among_segments(), 0..300),
+    ) {
+        check_loading(steps)?;
+    }
+}
+
+fn check_loading(steps: Vec<Step>) -> Result<(), TestCaseError> {
+    let mut hashes = BTreeMap::new();
+    let mut state = RaftGroupState::new(ID, Layout::new(512, None), WINDOW);
+    let (mut files, mut ids, mut lasting) = (Files::default(), Vec::new(), BTreeMap::new());
+    let mut now = Timestamp(1_000_000);
+    let mut created = now;
+    for (sequence, step) in (0u64..).zip(steps) {
+        // IDs are dated by a time that is never set back.
+        created = created.max(now);
+        let mut id = |chosen: bool| {
+            // Chosen IDs come round again, before and after they are forgotten.
+            let (digest, lifetime) = match chosen {
+                true => (u128::MAX - u128::from(sequence % 5), IdLifetime::Chosen { keep: WINDOW }),
+                false => (sequence.into(), IdLifetime::Generated { created }),
+            };
+            let id = RequestIdPart { digest: digest.to_be_bytes(), fingerprint: [0; 8], lifetime };
+            ids.push(id);
+            id
+        };
+        let command = match step {
+            Step::Put { key, len, ttl, chosen } => {
+                let (value, id) = (Bytes::from(vec![sequence as u8; len]), id(chosen));
+                if state.duplicate(&id).is_none() {
+                    lasting.insert(key, (!ttl).then(|| Some((value.clone(), None))));
+                }
+                write(sequence, key, Mutation::Put { value, ttl: ttl.then_some(WINDOW) }, id)
+            }
+            Step::Delete { key } => {
+                lasting.insert(key, Some(None));
+                write(sequence, key, Mutation::Delete, id(false))
+            }
+            Step::Expire { after_ms } => {
+                now.0 += after_ms;
+                RaftGroupCommand::Sweep
+            }
+            Step::Retime { by_ms, since } => {
+                now = now.moved(by_ms);
+                let (time, since) = (TimeBounds { earliest: now, latest: now }, Version(since));
+                let (basis, older_ms) = (Default::default(), by_ms.min(0));
+                RaftGroupCommand::Retime(
+                    Retime { basis, time, since, older_ms, newer_ms: by_ms }.into(),
+                )
+            }
+            Step::StartFullCheckpoint => {
+                state.start_full_checkpoint();
+                files = Files::default();
+                continue;
+            }
+            Step::Save { budget, plan, restarts } => {
+                // A backup takes the blocks so far, even in the middle of a checkpoint.
+                let copy = load(files.blocks().chain(&state.unsaved_blocks())).unwrap();
+                prop_assert_eq!(copy.stats(), state.stats());
+                prop_assert!((0..KEYS).all(|key| value(&copy, key) == value(&state, key)));
+                prop_assert!(ids.iter().all(|id| copy.duplicate(id) == state.duplicate(id)));
+
+                let blocks_before = files.blocks().count();
+                let is_complete = files.save(&mut state, budget, plan);
+                let loaded = load(files.blocks());
+                if is_complete || files.blocks().count() > blocks_before {
+                    prop_assert_eq!(loaded.is_some(), is_complete);
+                }
+                if let Some(loaded) = loaded.filter(|_| is_complete) {
+                    hashes.insert(state.index(), hash(&loaded));
+                    let sizes = state.checkpoint_segments().sizes();
+                    prop_assert!(loaded.checkpoint_segments().sizes().eq(sizes));
+                    prop_assert_eq!(hash(&loaded), hash(&state));
+                    prop_assert_eq!(loaded.stats(), state.stats());
+                    prop_assert!((0..KEYS).all(|key| value(&loaded, key) == value(&state, key)));
+                    prop_assert!(ids.iter().all(|id| loaded.duplicate(id) == state.duplicate(id)));
+                    // It goes on from the same blocks, as after a restart.
+                    if restarts {
                         state = loaded;
                     }
-                    continue;
                 }
-            };
-            let entry = EntryBuilder::new(&command).finish(TimeBounds { earliest: now, latest: now });
-            state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
-            for (&key, expected) in &lasting {
-                prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&state, key)));
+                continue;
             }
+        };
+        let entry = EntryBuilder::new(&command).finish(TimeBounds { earliest: now, latest: now });
+        state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
+        for (&key, expected) in &lasting {
+            prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&state, key)));
         }
     }
+    // A peer may stop at any checkpoint that its loader takes for complete.
+    for count in 1..files.blocks().count() {
+        if let Some(loaded) = load(files.blocks().take(count)) {
+            prop_assert_eq!(Some(&hash(&loaded)), hashes.get(&loaded.index()));
+        }
+    }
+    Ok(())
 }
 
 proptest! {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId};
+use kore_model::CheckpointTarget::{BaseDropping, NewBase, NewSegment};
 use kore_model::{
     AbortReason, Add, Event, EventLogId, Layout, NodeId, Offset, PartitionId, RaftGroupId,
     StreamId, StreamPartition, TableId, Term, Timestamp,
@@ -106,7 +107,11 @@ pub fn files() -> kore_storage::Result<Vec<String>> {
     let mut wal = Wal::open(disk.clone(), WalConfig { segment_bytes: 1 << 16 })?;
     wal.flush(&[records.expect("the node has replicas")])?;
     kore_storage::identity::write(&*disk, b"identity")?;
-    Checkpoints::open(disk.clone())?.save(RaftGroupId(0), true, &[Bytes::from("block")], true)?;
+    let (checkpoints, blocks) = (Checkpoints::open(disk.clone())?, &[Bytes::from("block")]);
+    checkpoints.save(RaftGroupId(0), true, blocks, true)?;
+    for target in [NewBase, NewSegment, NewSegment, BaseDropping(1)] {
+        checkpoints.write(RaftGroupId(1), target, blocks, true)?;
+    }
     let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
     for (stream, salt) in [(stream, None), (StreamId(2), Some(7))] {
         events.set_salt(salt);

@@ -9,8 +9,8 @@ use kore_control::{
     ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
 };
 use kore_model::{
-    Event, EventsChange, Instant, NodeId, Offset, PartitionId, RaftGroupId, Request, Response,
-    Retention, StreamId, Timestamp,
+    CheckpointTarget, Event, EventsChange, Instant, NodeId, Offset, PartitionId, RaftGroupId,
+    Request, Response, Retention, StreamId, Timestamp,
 };
 use kore_node::{
     Caller, CheckpointTask, DiskState, Effect, Envelope, Incarnation, Input, Job, NodeConfig, Now,
@@ -259,10 +259,15 @@ impl Rig {
             }
             Effect::Checkpoint {
                 group,
-                task: CheckpointTask::Write { fresh, blocks, end_offsets: seal, .. },
+                task: CheckpointTask::Write { target, blocks, end_offsets: seal, .. },
             } => {
                 let file = node.unsealed.entry(group).or_default();
-                file.splice(if fresh { 0 } else { file.len() }.., blocks);
+                // It drops no segment, and so needs no promotion.
+                match target {
+                    CheckpointTarget::NewBase => *file = blocks,
+                    CheckpointTarget::Head | CheckpointTarget::NewSegment => file.extend(blocks),
+                    CheckpointTarget::Base | CheckpointTarget::BaseDropping(_) => {}
+                }
                 node.checkpoints.extend(seal.map(|_| (group, file.clone())));
                 self.pending_inputs.push_back((index, worker, Input::CheckpointWritten { group }));
             }

@@ -1,7 +1,8 @@
 //! Decides when a Raft group is checkpointed, and writes the checkpoint a slice at a time. See
 //! `journal/checkpoints.md`.
 //!
-//! A checkpoint is incremental: it appends the changes since the last one to the group's file.
+//! A checkpoint is incremental: it appends the changes since the last one to the group's *file*, which
+//! here means its base and its segments together.
 //! Each slice waits for the previous one to be written. So a checkpoint never blocks the shard for
 //! longer than one slice. On a busy node it also pauses between slices, unless something waits for it.
 //! Slices are larger while writers or the whole group wait, because each takes its turn at the disk.
@@ -13,10 +14,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{CutId, Instant, LogIndex, RaftGroupId};
-use kore_partition::{RaftGroupState, rare};
+use kore_model::{CheckpointTarget, CutId, Instant, LogIndex, RaftGroupId};
+use kore_partition::{CheckpointSlice, RaftGroupState, rare};
 use rand::Rng;
 
+use super::checkpoint_plan::{FileSizes, SegmentPlan};
 use super::cut::HeldCut;
 use super::snapshot_transfer::ChunkReads;
 use super::tier::SavedLists;
@@ -49,6 +51,8 @@ const SLICES_WHEN_STALLED: usize = 8;
 /// A node that is short of disk rewrites a file at once if that would free a tenth of the state's
 /// size, and this much more.
 const WASTE_BYTES_MIN: usize = 16 << 10;
+/// A drop of segments pads the base by up to a sector, which is this fraction of a usual slice.
+const DROPS_PER_SLICE: usize = 64;
 /// How long a file is kept from being rewritten after a peer or a backup has asked for it.
 const PIN_DURATION: Duration = Duration::from_secs(5);
 /// A file is not kept for a peer that has more than this many times the state left to read. A new file
@@ -98,6 +102,11 @@ struct InProgress {
     /// Whether the checkpoint has started a new file, or is about to.
     is_fresh: bool,
     is_reserving: bool,
+    /// Its segment is no longer to be started once it has been.
+    plan: SegmentPlan,
+    is_promoting: bool,
+    /// Whether it has yet to write the last of its drop.
+    must_drop: bool,
     /// The size of the state when it began.
     state_bytes: usize,
     /// The size of the file when it began.
@@ -236,7 +245,8 @@ impl CheckpointScheduler {
     }
 
     fn has_whole_file(&self) -> bool {
-        !self.needs_new_file && self.progress.as_ref().is_none_or(|progress| !progress.is_fresh)
+        !self.needs_new_file
+            && self.progress.as_ref().is_none_or(|it| !it.is_fresh && it.plan.drops.is_none())
     }
 
     pub fn is_due(&self, state: &RaftGroupState, raft: &RaftGroup, cx: &Context) -> bool {
@@ -313,10 +323,20 @@ impl CheckpointScheduler {
         let load = write_load(raft.logged_since_checkpoint(cx), cx.now.instant - self.saved_at);
         let growth_max = self.growth_max * growth_stretch(load, cx.state.limits.rewrite_room);
         let bytes_max = (growth_max * state_bytes as f64) as usize + slice;
-        let is_too_large = self.file_bytes > bytes_max && self.may_rewrite(cx);
+        let padding = state.checkpoint_segments().drops() * slice / DROPS_PER_SLICE;
+        // A node that is short of disk rewrites its files before segments could be dropped.
+        let waste = self.file_bytes.saturating_sub(self.overhead + state_bytes);
+        let waste = if cx.is_disk_scarce() { 0 } else { waste };
+        let sizes = FileSizes { bytes: self.file_bytes + padding, waste, bytes_max, slice };
+        let may_append = !self.needs_new_file && !self.wastes_scarce_room(state, cx);
+        let plan =
+            may_append.then(|| SegmentPlan::new(state, sizes, self.may_rewrite(cx))).flatten();
         let progress = InProgress {
             is_fresh: false,
             is_reserving: false,
+            plan: SegmentPlan::default(),
+            is_promoting: false,
+            must_drop: false,
             state_bytes,
             file_bytes: self.file_bytes,
             logged_bytes: cx.state.wal.written(),
@@ -326,11 +346,10 @@ impl CheckpointScheduler {
             end_index: None,
             tier_lists: SavedLists::default(),
         };
-        if self.needs_new_file || is_too_large || self.wastes_scarce_room(state, cx) {
-            self.reserve(progress, state, cx);
-        } else {
-            self.write(progress, false, state, cx);
-        }
+        let Some(plan) = plan else { return self.reserve(progress, state, cx) };
+        let drops = plan.drops.is_some();
+        let progress = InProgress { plan, is_promoting: drops, must_drop: drops, ..progress };
+        self.write(progress, false, state, cx);
     }
 
     /// Ends the checkpoint, because the disk has no room for its new file.
@@ -345,7 +364,8 @@ impl CheckpointScheduler {
 
     /// Asks for room for a new file. A file of one slice is not worth asking for.
     fn reserve(&mut self, progress: InProgress, state: &mut RaftGroupState, cx: &mut Context) {
-        let bytes = state.bytes();
+        let (bytes, plan) = (state.bytes(), SegmentPlan::default());
+        let progress = InProgress { plan, is_promoting: false, must_drop: false, ..progress };
         if bytes <= cx.state.config.slice_bytes {
             return self.write(progress, true, state, cx);
         }
@@ -373,6 +393,13 @@ impl CheckpointScheduler {
         let Some(index) = progress.end_index else {
             return self.write(progress, false, state, cx);
         };
+        if let Some(count) = progress.plan.drops.filter(|_| progress.must_drop) {
+            rare!("a checkpoint dropped segments");
+            let (dropped, slice) = state.drop_checkpoint_segments(count, index);
+            self.file_bytes -= dropped;
+            let progress = InProgress { must_drop: false, ..progress };
+            return self.send(progress, CheckpointTarget::BaseDropping(count), slice, state, cx);
+        }
         let next = Self::new(Some(self.file_bytes), cx);
         let state_bytes = progress.state_bytes.max(state.bytes());
         let changed = cx.state.wal.written().saturating_sub(progress.logged_bytes) as usize;
@@ -408,6 +435,19 @@ impl CheckpointScheduler {
             (self.needs_new_file, progress.is_reserving) = (false, false);
             (self.file_bytes, progress.is_fresh, progress.unsaved) = (0, true, usize::MAX);
         }
+        if let Some(count) = progress.plan.drops.filter(|_| progress.is_promoting) {
+            let (slice, is_last) = state.promotion_slice(count, progress.budget);
+            progress.is_promoting = !is_last;
+            if slice.bytes > 0 {
+                rare!("a checkpoint promoted rows to its base");
+                return self.send(progress, CheckpointTarget::Base, slice, state, cx);
+            }
+        }
+        let mut target = if fresh { CheckpointTarget::NewBase } else { CheckpointTarget::Head };
+        if std::mem::take(&mut progress.plan.starts_segment) {
+            state.start_checkpoint_segment();
+            target = CheckpointTarget::NewSegment;
+        }
         let slice = state.checkpoint_slice(progress.budget);
         let unsaved = state.dirty_count();
         if unsaved >= progress.unsaved {
@@ -419,14 +459,25 @@ impl CheckpointScheduler {
         }
         let end_index = slice.is_complete.then(|| state.index());
         let tier_lists = end_index.map(|_| SavedLists::of(state)).unwrap_or_default();
-        self.progress = Some(InProgress { unsaved, end_index, tier_lists, ..progress });
-        self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
+        let progress = InProgress { unsaved, end_index, tier_lists, ..progress };
+        self.send(progress, target, slice, state, cx);
+    }
+
+    fn send(
+        &mut self,
+        progress: InProgress,
+        target: CheckpointTarget,
+        slice: CheckpointSlice,
+        state: &RaftGroupState,
+        cx: &mut Context,
+    ) {
         let task = CheckpointTask::Write {
-            fresh,
-            pause: if end_index.is_some() { Duration::ZERO } else { progress.pause },
+            target,
+            pause: if progress.end_index.is_some() { Duration::ZERO } else { progress.pause },
+            end_offsets: slice.is_complete.then(|| state.next_offsets().clone()),
             blocks: slice.blocks.into_iter().map(Bytes::from).collect(),
-            end_offsets: end_index.map(|_| state.next_offsets().clone()),
         };
+        (self.progress, self.file_bytes) = (Some(progress), self.file_bytes + slice.bytes);
         cx.effects.push(Effect::Checkpoint { group: state.id(), task });
     }
 }

@@ -20,6 +20,7 @@
 mod admission;
 mod applier;
 mod backup_log;
+mod checkpoint_plan;
 mod checkpoint_scheduler;
 mod checkpoints;
 mod cut;

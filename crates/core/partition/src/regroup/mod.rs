@@ -10,6 +10,8 @@
 
 mod settle;
 
+use std::mem::take;
+
 use derive_more::Display;
 use hashbrown::HashSet;
 use kore_model::start_offsets::START_OFFSETS_ID;
@@ -20,6 +22,7 @@ use kore_model::{
 pub use self::settle::{InFlight, regrouping_entries, settling_entries};
 use crate::accepted_gaps::ACCEPTED_GAPS_ID;
 use crate::event_sizes::EVENT_SIZES_ID;
+use crate::request_ids::RequestIdDelta;
 use crate::start_offsets::row_key;
 use crate::table::{RowRef, TableDelta};
 use crate::{KeyRef, RaftGroupState};
@@ -115,14 +118,19 @@ impl Regrouped {
     fn absorb_request_ids(&mut self, source: &RaftGroupState) -> Result<(), RegroupError> {
         // A cluster from before partitions shared groups has digests that do not name theirs.
         let only = (source.partitions().count() == 1).then(|| source.id.first_partition());
-        for mut change in source.request_ids.unsaved() {
-            let digest = change.digest_mut().expect("it has no checkpoint");
-            let number = u128::from_be_bytes(*digest);
-            let partition = only.unwrap_or(GeneratedId(number).partition());
-            if self.takes(source, partition)? {
-                *digest = place_digest(number, partition).to_be_bytes();
-                self.state.request_ids.load(change);
+        for change in source.request_ids.unsaved() {
+            let RequestIdDelta::Outcomes(mut run) = change else {
+                unreachable!("it has no checkpoint")
+            };
+            for mut stored in take(&mut run.outcomes).into_owned() {
+                let number = u128::from_be_bytes(stored.digest);
+                let partition = only.unwrap_or(GeneratedId(number).partition());
+                if self.takes(source, partition)? {
+                    stored.digest = place_digest(number, partition).to_be_bytes();
+                    run.outcomes.to_mut().push(stored);
+                }
             }
+            self.state.request_ids.load(RequestIdDelta::Outcomes(run), None);
         }
         let ours = &mut self.state.request_ids.given_up_over;
         *ours = source.request_ids.given_up_over.into_iter().chain(*ours).min();

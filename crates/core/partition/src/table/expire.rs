@@ -15,12 +15,13 @@ use crate::prefetch::PREFETCH_MAX;
 impl Table {
     /// Deletes all rows with this expiry or an earlier one, as a checkpoint says. It leaves no
     /// tombstones.
-    pub fn load_expired(&mut self, last: Expiry) {
+    pub(super) fn load_expired(&mut self, last: Expiry) {
         while let Some(entry) = self.expiries.oldest().filter(|it| it.expiry() <= last) {
             self.expiries.remove_first(1);
-            self.remove_row((entry.hash(), self.slot_of(&entry)), entry.rank());
+            let slot_id = self.slot_of(&entry);
+            self.share_tombstone(slot_id);
+            self.remove_row((entry.hash(), slot_id), entry.rank());
         }
-        self.compact();
     }
 
     /// Whether the key's row has expired. This needs no lookup unless some row has expired.
@@ -81,6 +82,7 @@ impl Table {
                 // expiry remains. The shared tombstone then covers it.
                 if !self.store.is_dirty(slot_id) && !has_passed {
                     self.tombstones.expired = Some(expiry);
+                    self.share_tombstone(slot_id);
                 } else {
                     self.leave_tombstone(slot_id);
                 }

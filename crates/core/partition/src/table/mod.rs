@@ -8,10 +8,12 @@ mod old_rows;
 mod order;
 mod page;
 mod row;
+mod saved_places;
 mod sizes;
 mod store;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 
 use std::hash::{Hash, Hasher};
 
@@ -26,9 +28,12 @@ pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
 pub(crate) use self::order::DroppedOrders;
 use self::order::KeyOrder;
 pub(crate) use self::row::RowRef;
+use self::saved_places::SavedPlace;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
+use self::tombstones::Tombstones;
 use crate::DefragmentStep;
+use crate::checkpoint_segments::SegmentId;
 use crate::hash_index::{HashIndex, KeyHash};
 use crate::prefetch::LOOKUPS_MAX;
 
@@ -41,6 +46,8 @@ pub(crate) struct Table {
     store: RowStore,
     expiries: Expiries,
     tombstones: Tombstones,
+    /// The deletions from the base that only segments have.
+    unpromoted: Tombstones,
     /// It is `None` unless this replica has scanned the table lately.
     order: Option<Box<KeyOrder>>,
     /// It is `None` unless this replica has had a snapshot of the table lately.
@@ -48,15 +55,6 @@ pub(crate) struct Table {
 }
 
 type IndexEntry = (KeyHash, SlotId);
-
-/// Keys that a checkpoint has, and that have since been deleted.
-#[derive(Clone, Debug, Default)]
-struct Tombstones {
-    keys: Vec<u8>,
-    starts: Vec<usize>,
-    /// One tombstone for every checkpointed row with this expiry or an earlier one.
-    expired: Option<Expiry>,
-}
 
 /// A change to a table that the next checkpoint must write.
 pub(crate) enum TableDelta<'a> {
@@ -76,9 +74,9 @@ impl Hash for Table {
 
 impl Table {
     pub fn new(layout: Layout) -> Self {
-        let (index, store, expiries, tombstones, order, old_rows) = Default::default();
+        let (index, store, expiries, tombstones, unpromoted, order, old_rows) = Default::default();
         let sizes = PartitionSizes::new(layout);
-        Self { layout, sizes, index, store, expiries, tombstones, order, old_rows }
+        Self { layout, sizes, index, store, expiries, tombstones, unpromoted, order, old_rows }
     }
 
     pub fn layout(&self) -> Layout {
@@ -197,10 +195,25 @@ impl Table {
         self.compact();
     }
 
-    /// Puts a row that comes from a checkpoint.
-    pub fn load(&mut self, row: RowRef) {
-        let slot_id = self.insert(row);
-        self.store.mark_saved(slot_id);
+    /// Applies a change that comes from this segment of a checkpoint, or else from its base.
+    pub fn load(&mut self, change: TableDelta, segment: Option<SegmentId>) {
+        match change {
+            TableDelta::Row(row) => {
+                let slot_id = self.insert(row);
+                self.store.mark_saved(slot_id, segment);
+            }
+            TableDelta::Tombstone(key) => {
+                let Some(entry) = self.find(key) else { return };
+                if segment.and(self.store.place(entry.1)).is_some_and(SavedPlace::is_key_in_base) {
+                    self.unpromoted.push(key, true);
+                }
+                self.remove(entry);
+            }
+            TableDelta::Expired(last) => {
+                self.unpromoted.expired = self.unpromoted.expired.max(segment.map(|_| last));
+                self.load_expired(last);
+            }
+        }
         self.compact();
     }
 
@@ -213,14 +226,6 @@ impl Table {
         }
         self.compact();
         found.is_some()
-    }
-
-    /// Deletes a row that a checkpoint says is gone, and so leaves no tombstone.
-    pub fn load_tombstone(&mut self, key: &[u8]) {
-        if let Some(entry) = self.find(key) {
-            self.remove(entry);
-        }
-        self.compact();
     }
 
     /// Moves the expiry of each row by the milliseconds that `by` gives for its version.
@@ -258,41 +263,52 @@ impl Table {
 
     /// Makes the next checkpoint write every row.
     pub fn mark_all_dirty(&mut self) {
-        self.tombstones = Tombstones::default();
+        (self.tombstones, self.unpromoted) = Default::default();
         self.store.mark_all_dirty();
     }
 
     pub fn dirty_count(&self) -> usize {
-        let Tombstones { starts, expired, .. } = &self.tombstones;
-        starts.len() + usize::from(expired.is_some()) + self.store.dirty()
+        self.tombstones.len() + self.store.dirty()
     }
 
-    /// Passes one change after another to `save`, until it returns false or none is left.
-    /// Tombstones go first, because a deleted key may have been put again.
-    pub fn save(&mut self, mut save: impl FnMut(TableDelta) -> bool) {
-        let Tombstones { keys, starts, expired } = &mut self.tombstones;
-        let mut has_room = expired.take().is_none_or(|last| save(TableDelta::Expired(last)));
-        while has_room && let Some(start) = starts.pop() {
-            has_room = save(TableDelta::Tombstone(&keys[start..]));
-            keys.truncate(start);
-        }
-        if starts.is_empty() {
-            self.tombstones = Tombstones::default();
-        }
+    /// Passes one change after another to `save`, for this segment or else the base. Returns false as
+    /// soon as that does. Tombstones go first, because a deleted key may have been put again.
+    pub fn save(
+        &mut self,
+        segment: Option<SegmentId>,
+        mut save: impl FnMut(TableDelta) -> bool,
+    ) -> bool {
+        let mut has_room = self.tombstones.save(segment.map(|_| &mut self.unpromoted), &mut save);
         while has_room && let Some(slot_id) = self.store.next_dirty() {
             has_room = save(TableDelta::Row(self.store.get(slot_id)));
-            self.store.mark_saved(slot_id);
+            self.store.mark_saved(slot_id, segment);
         }
+        has_room
+    }
+
+    /// Like [`Self::save`], for what the base needs to replace these segments.
+    pub fn promote(&mut self, ids: &[SegmentId], mut save: impl FnMut(TableDelta) -> bool) -> bool {
+        let mut has_room = self.unpromoted.save(None, &mut save);
+        while has_room && let Some(slot_id) = self.store.next_survivor(ids) {
+            has_room = save(TableDelta::Row(self.store.get(slot_id)));
+            self.store.mark_saved(slot_id, None);
+        }
+        has_room
+    }
+
+    /// The size of the rows that a promotion of the segment would write. It stops counting above `limit`.
+    pub fn surviving_bytes(&self, id: SegmentId, limit: usize) -> usize {
+        let add = |sum: usize, size| if sum > limit { Err(sum) } else { Ok(sum + size) };
+        self.store.survivor_sizes(id).try_fold(0, add).unwrap_or_else(|sum| sum)
+    }
+
+    pub fn unpromoted_deletion_bytes(&self) -> usize {
+        self.unpromoted.bytes()
     }
 
     /// The changes that [`Self::save`] would pass on, without marking any as saved.
     pub fn unsaved(&self) -> impl Iterator<Item = TableDelta<'_>> {
-        let Tombstones { keys, starts, expired } = &self.tombstones;
-        let ends = starts.iter().copied().skip(1).chain([keys.len()]);
-        let deleted = starts.iter().zip(ends).map(|(&start, end)| &keys[start..end]);
-        (expired.map(TableDelta::Expired).into_iter())
-            .chain(deleted.map(TableDelta::Tombstone))
-            .chain(self.store.dirty_rows().map(TableDelta::Row))
+        self.tombstones.iter().chain(self.store.dirty_rows().map(TableDelta::Row))
     }
 
     /// The slot of the key's row, the row and its size.
@@ -360,9 +376,18 @@ impl Table {
 
     /// Leaves a tombstone for a row that is about to go, if a checkpoint has its key.
     fn leave_tombstone(&mut self, slot_id: SlotId) {
-        if self.store.is_saved(slot_id) {
-            self.tombstones.starts.push(self.tombstones.keys.len());
-            self.tombstones.keys.extend_from_slice(self.store.key(slot_id));
+        if let Some(place) = self.store.place(slot_id) {
+            self.tombstones.push(self.store.key(slot_id), place.is_key_in_base());
+        }
+    }
+
+    /// Call it for a row that goes under the tombstone of expired rows. That does not cover an older
+    /// copy in the base, which would come back once the row's segment was dropped.
+    #[inline]
+    fn share_tombstone(&mut self, slot_id: SlotId) {
+        let hides_older = |place: SavedPlace| place.is_key_in_base() && place != SavedPlace::BASE;
+        if self.store.place(slot_id).is_some_and(hides_older) {
+            self.unpromoted.push(self.store.key(slot_id), true);
         }
     }
 

@@ -12,7 +12,9 @@ use kore_model::Row;
 
 use super::RowRef;
 use super::page::{Page, SLOTS_MAX, SlotSize};
+use super::saved_places::{SavedPlace, SavedPlaces};
 use crate::DefragmentStep;
+use crate::checkpoint_segments::SegmentId;
 use crate::slab::Slab;
 
 /// A size class may have a page's worth of free slots, plus one for this many rows, up to
@@ -33,7 +35,8 @@ pub(super) struct RowStore {
     fragmented: Vec<SlotSize>,
     bytes: usize,
     dirty: usize,
-    /// The page at which the last save stopped.
+    places: SavedPlaces,
+    /// The page at which the last save or promotion stopped.
     save_cursor: usize,
 }
 
@@ -189,11 +192,14 @@ impl RowStore {
 
     #[inline(never)]
     fn relocate(&mut self, old: SlotId, row: RowRef) -> SlotId {
-        let saved = self.is_saved(old);
+        let place = self.place(old);
         self.remove(old);
         let (slot_id, _) = self.insert(row);
         let (page, slot) = slot_id.split();
-        self.pages[page].saved |= u64::from(saved) << slot;
+        if let Some(place) = place {
+            self.pages[page].saved |= 1 << slot;
+            self.places.set(page, slot, place);
+        }
         slot_id
     }
 
@@ -241,6 +247,7 @@ impl RowStore {
                 for from in set_bits(old.used) {
                     let (page, slot) = class.take_free_slot(&self.pages);
                     self.pages[page].move_from(slot, &old, from);
+                    self.places.set(page, slot, self.places.get(number, from));
                     let key = RowRef::unpack_key(old.slot(from));
                     moved(key, SlotId::new(number, from), SlotId::new(page, slot));
                 }
@@ -259,10 +266,11 @@ impl RowStore {
         })
     }
 
-    /// Whether a checkpoint has the row's key.
-    pub fn is_saved(&self, slot_id: SlotId) -> bool {
+    /// Where the row was last saved, if a checkpoint has its key.
+    #[inline]
+    pub fn place(&self, slot_id: SlotId) -> Option<SavedPlace> {
         let (page, slot) = slot_id.split();
-        self.pages[page].saved >> slot & 1 == 1
+        (self.pages[page].saved >> slot & 1 == 1).then(|| self.places.get(page, slot))
     }
 
     pub fn is_dirty(&self, slot_id: SlotId) -> bool {
@@ -270,9 +278,14 @@ impl RowStore {
         self.pages[page].dirty >> slot & 1 == 1
     }
 
-    /// Notes that a checkpoint has the row's current value.
-    pub fn mark_saved(&mut self, slot_id: SlotId) {
+    /// Notes that this segment, or else the base, has the row's current value.
+    #[inline]
+    pub fn mark_saved(&mut self, slot_id: SlotId, segment: Option<SegmentId>) {
         let (page, slot) = slot_id.split();
+        let is_key_in_base = self.place(slot_id).is_some_and(SavedPlace::is_key_in_base);
+        let place =
+            segment.map_or(SavedPlace::BASE, |it| SavedPlace::in_segment(it, is_key_in_base));
+        self.places.set(page, slot, place);
         let page = &mut self.pages[page];
         self.dirty -= (page.dirty >> slot & 1) as usize;
         page.dirty &= !(1 << slot);
@@ -283,6 +296,7 @@ impl RowStore {
         for page in self.pages.values_mut() {
             (page.dirty, page.saved) = (page.used, 0);
         }
+        self.places = SavedPlaces::default();
         self.dirty = self.classes.values().map(|class| class.rows).sum();
     }
 
@@ -303,6 +317,30 @@ impl RowStore {
             self.save_cursor = (self.save_cursor + 1) % self.pages.capacity();
         }
         None
+    }
+
+    /// The sizes of the clean rows whose last copy is in the segment.
+    pub fn survivor_sizes(&self, id: SegmentId) -> impl Iterator<Item = usize> {
+        let slots = (0..self.places.page_bound()).flat_map(move |page| self.survivors(page, id));
+        slots.map(|slot_id| self.size(slot_id))
+    }
+
+    /// A clean row whose last copy is in one of the segments.
+    pub fn next_survivor(&mut self, ids: &[SegmentId]) -> Option<SlotId> {
+        let bound = self.places.page_bound();
+        let pages = (self.save_cursor.min(bound)..bound).chain(0..self.save_cursor.min(bound));
+        let found = pages.flat_map(|page| ids.iter().map(move |&id| (page, id)));
+        let slot_id = found.flat_map(|(page, id)| self.survivors(page, id)).next()?;
+        self.save_cursor = slot_id.split().0;
+        Some(slot_id)
+    }
+
+    #[inline]
+    fn survivors(&self, page: usize, id: SegmentId) -> impl Iterator<Item = SlotId> {
+        let rows = self.places.may_have(page, id).then(|| self.pages.get(page)).flatten();
+        let clean = set_bits(rows.map_or(0, |it| it.used & !it.dirty));
+        let slots = clean.filter(move |&slot| self.places.get(page, slot).is_in(id));
+        slots.map(move |slot| SlotId::new(page, slot))
     }
 
     #[inline(never)]

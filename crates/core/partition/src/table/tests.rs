@@ -48,12 +48,8 @@ fn rows(table: &Table) -> Rows {
 }
 
 fn save(table: &mut Table, loaded: &mut Table) {
-    table.save(|change| {
-        match change {
-            TableDelta::Expired(last) => loaded.load_expired(last),
-            TableDelta::Tombstone(key) => loaded.load_tombstone(key),
-            TableDelta::Row(row) => loaded.load(row),
-        }
+    table.save(None, |change| {
+        loaded.load(change, None);
         true
     });
 }
@@ -103,12 +99,8 @@ proptest! {
                     prop_assert_eq!(table.expire(now, DeletionDelays::NONE, limit, |key, _| may_expire(key), UNSEEN), due.len().min(limit));
                     for (.., key) in due.iter().take(limit) { map.remove(key); }
                 }
-                Step::Save { mut limit } => table.save(|change| {
-                    match change {
-                        TableDelta::Expired(last) => loaded.load_expired(last),
-                        TableDelta::Tombstone(key) => loaded.load_tombstone(key),
-                        TableDelta::Row(row) => loaded.load(row),
-                    }
+                Step::Save { mut limit } => _ = table.save(None, |change| {
+                    loaded.load(change, None);
                     limit -= 1;
                     limit > 0
                 }),

@@ -12,7 +12,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kore_model::{EndOffsets, RaftGroupId};
+use kore_model::{CheckpointTarget, EndOffsets, RaftGroupId};
 use kore_node::{CheckpointCursor, CheckpointTask, Input, SnapshotChunk, Worker};
 use kore_storage::{CheckpointPosition, Error};
 use tracing::warn;
@@ -133,18 +133,21 @@ impl CheckpointThread {
                     Input::CheckpointRefused { group }
                 }
             }
-            CheckpointTask::Write { fresh, ref blocks, ref end_offsets, pause } => {
+            CheckpointTask::Write { target, ref blocks, ref end_offsets, pause } => {
                 let (node, is_last) = (&self.node, end_offsets.is_some());
                 let bytes = blocks.iter().map(Bytes::len).sum::<usize>() as u64 + WRITE_OVERHEAD;
                 self.ledger.keep_ballast_ahead();
                 let written = loop {
-                    match save(group, fresh, blocks, end_offsets.as_ref(), node) {
+                    match save(group, target, blocks, end_offsets.as_ref(), node) {
                         Err(Error::Full) if self.ledger.lend(group, bytes) => {}
                         written => break written,
                     }
                 };
                 let is_full = matches!(written, Err(Error::Full));
-                let is_draft = || fresh || node.checkpoints.draft_bytes().contains_key(&group);
+                let is_draft = || {
+                    target == CheckpointTarget::NewBase
+                        || node.checkpoints.draft_bytes().contains_key(&group)
+                };
                 let is_append = is_full && !is_draft();
                 // A rewrite would make room, and cannot begin while this write waits for it.
                 let gives_way =
@@ -210,7 +213,7 @@ impl CheckpointThread {
 /// Writes one slice of a checkpoint. The last has `end_offsets`.
 fn save(
     group: RaftGroupId,
-    fresh: bool,
+    target: CheckpointTarget,
     blocks: &[Bytes],
     end_offsets: Option<&EndOffsets>,
     node: &Node,
@@ -222,7 +225,7 @@ fn save(
             return Err(Error::Full);
         }
     }
-    node.checkpoints.save(group, fresh, blocks, end_offsets.is_some())
+    node.checkpoints.write(group, target, blocks, end_offsets.is_some())
 }
 
 fn save_map(node: &Node) -> Result<(), Error> {

@@ -1,34 +1,38 @@
-//! Checkpoint files, one for each Raft group. A file holds opaque blocks: a full checkpoint, then
-//! incremental ones that hold only what has changed.
+//! Checkpoint files. Each Raft group has a *base*, and may have *segments* after it. They hold opaque
+//! blocks: a full checkpoint, then incremental ones that hold only what has changed.
 //!
-//! - A file counts only up to the end of its last complete checkpoint. Loading truncates whatever a
+//! - The files count only up to the end of their last complete checkpoint. Loading truncates whatever a
 //!   crash or damage left after that, so it always yields some checkpoint, though perhaps an old
 //!   one.
-//! - A new file has a temporary name, the *draft*, until its first checkpoint is durable. Only then
-//!   does it replace the old file.
-//! - A complete checkpoint is never overwritten, so peers can read a file while it grows.
+//! - A new base has a temporary name, the *draft*, until its first checkpoint is durable. Only then
+//!   does it replace the old files.
+//! - A complete checkpoint is never overwritten, so peers can read the files while they grow.
 //! - The cluster map is saved before a checkpoint is completed, so that no loss of the log's end
 //!   leaves the node with checkpoints that are newer than its map.
 //!
 //! See `journal/checkpoints.md`.
 
 mod frame;
+mod reader;
+mod recovery;
 mod reuse;
+mod segments;
 mod writer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_model::RaftGroupId;
+use kore_model::{CheckpointTarget, RaftGroupId};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::frame::CheckpointPosition;
-use self::frame::{CheckpointFrame, FramePosition, HEADER_BYTES};
-use self::reuse::{ROOM_PER_BYTE_MAX, ReusedFiles};
+use self::frame::{FileHeader, FrameEnd, FramePosition, HEADER_BYTES};
+use self::reuse::{FileKind, ReusedFiles};
+use self::segments::Segments;
 use self::writer::{FrameWriter, WritePosition};
 use crate::error::{unless_damaged, unless_full, unless_missing};
-use crate::{Disk, Error, File, Result, checksummed, file_number, mirrored};
+use crate::{Disk, File, Result, file_number, mirrored};
 
 pub(crate) const DIRECTORY: &str = "checkpoints";
 pub(crate) const MAP_PATH: &str = "map";
@@ -49,38 +53,70 @@ pub struct Checkpoints {
 
 #[derive(Debug, Default)]
 struct State {
-    /// For each Raft group, the end of the last complete checkpoint in its file.
-    checkpoint_ends: BTreeMap<RaftGroupId, FramePosition>,
-    /// For each Raft group, where its next block goes: in its file, or in a draft.
+    /// For each Raft group, the end of the last complete checkpoint or promotion in its base.
+    base_ends: BTreeMap<RaftGroupId, FramePosition>,
+    segments: BTreeMap<RaftGroupId, Segments>,
+    /// The segments of the groups that have yet to be loaded, in the order of their numbers.
+    unloaded: BTreeMap<RaftGroupId, Vec<FileHeader>>,
+    /// For each Raft group, where its next block goes: in its last file, or in a draft.
     write_positions: BTreeMap<RaftGroupId, WritePosition>,
-    /// For each Raft group, the number of the last file in which a read found damage.
+    /// For each Raft group, the number of the last base in or after which a read found damage.
     damaged: BTreeMap<RaftGroupId, u64>,
     /// The highest file number in use.
     last_file: u64,
     reused: ReusedFiles,
 }
 
+impl State {
+    fn next_file(&mut self) -> u64 {
+        self.last_file += 1;
+        self.last_file
+    }
+
+    /// The group's base and segments, each with the end of what is complete in it.
+    fn files(&self, group: RaftGroupId) -> Vec<(String, FramePosition)> {
+        let base = self.base_ends.get(&group).map(|&end| (base_path(group), end));
+        let segments = self.segments.get(&group).into_iter().flat_map(|it| &it.ends);
+        base.into_iter().chain(segments.map(|&end| (segment_path(group, end.file), end))).collect()
+    }
+
+    /// The end of what is complete in the file that `at` is in, unless that is a draft.
+    fn complete_end(&self, group: RaftGroupId, at: FramePosition) -> Option<FramePosition> {
+        let last = self.segments.get(&group).and_then(|it| it.ends.last());
+        last.or(self.base_ends.get(&group)).copied().filter(|end| end.file == at.file)
+    }
+}
+
 impl Checkpoints {
-    /// Lists the files, and deletes drafts and files with a damaged header. It reads only the
-    /// headers: the rest of a file is verified by [`Self::load`].
+    /// Lists the files, and deletes drafts, files with a damaged header and segments without a base. It
+    /// reads only the headers: the rest of a file is verified by [`Self::load`].
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
         disk.create_directory(DIRECTORY)?;
-        let mut state = State::default();
+        let (mut state, mut segments) = (State::default(), Vec::new());
         for name in disk.list(DIRECTORY)? {
             let path = format!("{DIRECTORY}/{name}");
             if name.ends_with(".draft") || name.ends_with(".spare") {
                 unless_full(disk.remove(&path))?;
                 continue;
             }
-            let header = disk.open(&path).and_then(|file| file.read(0, 512));
-            let header = unless_damaged(header)?.unwrap_or_default();
-            let header = checksummed::decode(&path, &header)?.and_then(frame::decode_header);
-            match header.filter(|&(group, _)| path == file_path(group)) {
-                Some((group, start)) => {
-                    state.checkpoint_ends.insert(group, start);
+            let header = disk.open(&path).and_then(|file| frame::read_header(&*file, &path));
+            match unless_damaged(header)?.flatten() {
+                Some(FileHeader { group, start, after: None }) if path == base_path(group) => {
+                    state.base_ends.insert(group, start);
                     state.last_file = state.last_file.max(start.file);
                 }
-                None => unless_full(disk.remove(&path))?,
+                Some(it) if it.after.is_some() && path == segment_path(it.group, it.start.file) => {
+                    segments.push(it)
+                }
+                _ => unless_full(disk.remove(&path))?,
+            }
+        }
+        segments.sort_unstable_by_key(|it| it.start.file);
+        for header @ FileHeader { group, start, .. } in segments {
+            state.last_file = state.last_file.max(start.file);
+            match state.base_ends.contains_key(&group) {
+                true => state.unloaded.entry(group).or_default().push(header),
+                false => unless_full(disk.remove(&segment_path(group, start.file)))?,
             }
         }
         // The previous process may have died between renaming a draft and syncing the directory.
@@ -113,148 +149,134 @@ impl Checkpoints {
     /// Marks new files as this cluster's, and fails if any file is another's.
     pub fn claim(&self, cluster: u64) -> Result<()> {
         let mut state = self.state.lock();
-        let files = state.checkpoint_ends.iter().map(|(&id, end)| (end.file, file_path(id)));
+        let bases = state.base_ends.iter().map(|(&id, end)| (end.file, base_path(id)));
+        let segments = state.unloaded.values().flatten().map(|it| (it.group, it.start.file));
+        let files = bases.chain(segments.map(|(id, file)| (file, segment_path(id, file))));
         state.last_file = state.last_file.max(file_number::claim(cluster, files)?);
         Ok(())
     }
 
     /// The Raft groups that have a file.
     pub fn groups(&self) -> Vec<RaftGroupId> {
-        self.state.lock().checkpoint_ends.keys().copied().collect()
+        self.state.lock().base_ends.keys().copied().collect()
     }
 
-    /// Durably truncates the file after its last valid checkpoint, and returns its blocks.
-    pub fn load(&self, group: RaftGroupId) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
-        let (path, start) = (file_path(group), self.state.lock().checkpoint_ends[&group]);
-        let file = self.disk.open(&path)?;
-        let (last_start, mut end) = last_checkpoint(&*file, start)?;
-        // The last checkpoint's sync may have failed. The first was synced before the rename.
-        if last_start != start {
-            file.drop_cached(last_start.offset)?;
-            (_, end) = last_checkpoint(&*file, last_start)?;
-        }
-        file.resize(end.offset)?;
-        file.sync()?;
-        let mut state = self.state.lock();
-        state.checkpoint_ends.insert(group, end);
-        state.write_positions.insert(group, WritePosition { at: end, lead_in: Vec::new() });
-        let mut at = start;
-        Ok(std::iter::from_fn(move || {
-            let frame = (at != end).then(|| read_valid_frame(&*file, &path, at, end))?;
-            at = frame.as_ref().map_or(end, |frame| frame.next);
-            Some(frame.map(|frame| frame.block))
-        }))
-    }
-
-    /// Appends blocks to the Raft group's file, or to a new file if `starts_new_file` is set.
+    /// Appends blocks to the target. If `ends_checkpoint` is set, they complete a checkpoint, which is
+    /// durable when the call returns.
     ///
-    /// If `ends_checkpoint` is set, the blocks complete a checkpoint, which is durable when the
-    /// call returns. After [`Error::Full`], make the same call again, or give a new file up with
+    /// After [`crate::Error::Full`], make the same call again, or give a new base up with
     /// [`Self::remove_draft`].
+    pub fn write(
+        &self,
+        group: RaftGroupId,
+        target: CheckpointTarget,
+        blocks: &[Bytes],
+        ends_checkpoint: bool,
+    ) -> Result<()> {
+        match target {
+            CheckpointTarget::Base => return self.promote(group, blocks),
+            CheckpointTarget::BaseDropping(count) => {
+                return self.drop_segments(group, blocks, count);
+            }
+            CheckpointTarget::NewSegment => self.start_segment(group)?,
+            CheckpointTarget::Head | CheckpointTarget::NewBase => {}
+        }
+        self.save(group, target == CheckpointTarget::NewBase, blocks, ends_checkpoint)
+    }
+
+    /// Like [`Self::write`], to a new base if `starts_new_base` is set, and otherwise to the head.
     pub fn save(
         &self,
         group: RaftGroupId,
-        starts_new_file: bool,
+        starts_new_base: bool,
         blocks: &[Bytes],
         ends_checkpoint: bool,
     ) -> Result<()> {
         let saving = self.saving.read();
-        let start = if starts_new_file {
+        let start = if starts_new_base {
             // A file that is written in one call is too small to be worth a spare.
             self.create_draft(group, !ends_checkpoint)?
         } else {
             self.state.lock().write_positions[&group].clone()
         };
-        let complete = self.state.lock().checkpoint_ends.get(&group).copied();
-        let is_draft = complete.is_none_or(|end| end.file != start.at.file);
+        let state = self.state.lock();
+        let (complete, old_base) =
+            (state.complete_end(group, start.at), state.base_ends.get(&group).copied());
+        drop(state);
+        let segment = complete.filter(|_| complete != old_base);
+        let is_new_segment = segment.is_some_and(FramePosition::is_start);
         let first_written = start.at.offset - start.lead_in.len() as u64;
         assert!(
-            is_draft || complete.is_some_and(|end| end.offset <= first_written),
+            is_new_segment || complete.is_none_or(|end| end.offset <= first_written),
             "a complete checkpoint must never be overwritten"
         );
-        let path = if is_draft { draft_path(group) } else { file_path(group) };
-        let (file, sector_bytes) = (self.disk.open_direct(&path)?, self.disk.sector_bytes());
-        let end =
-            self.writer.lock().write(&*file, sector_bytes, &start, blocks, ends_checkpoint)?;
-        let ends_draft = ends_checkpoint && is_draft;
-        let (is_reused, room) = (end.at.salt != 0, end.at.offset * ROOM_PER_BYTE_MAX);
-        if ends_draft && is_reused && file.size()? > room {
-            file.shorten_gradually(room)?;
+        let path = match (segment, complete) {
+            (Some(segment), _) => segment_path(group, segment.file),
+            (None, Some(_)) => base_path(group),
+            (None, None) => draft_path(group),
+        };
+        let last = if ends_checkpoint { FrameEnd::Checkpoint } else { FrameEnd::None };
+        let (file, end) = self.write_frames(&path, &start, blocks, last)?;
+        if !ends_checkpoint {
+            self.state.lock().write_positions.insert(group, end);
+            return Ok(());
         }
-        if ends_checkpoint {
-            file.sync()?;
+        if complete.is_none() {
+            self.limit_slack(&path, FileKind::Base, end.at)?;
         }
+        file.sync()?;
         drop(file);
-        // The lock is held across the exchange, so that a reader knows which file it has opened.
-        let mut state = self.state.lock();
-        let is_exchanged = ends_draft && self.disk.exchange(&path, &file_path(group))?;
-        if ends_checkpoint {
-            state.checkpoint_ends.insert(group, end.at);
-        }
-        state.write_positions.insert(group, end);
-        state.reused.with_slack.extend((ends_draft && is_reused).then_some(group));
-        drop((state, saving));
-        if ends_draft {
+        if is_new_segment {
             self.disk.sync_directory(DIRECTORY)?;
         }
-        complete.filter(|_| is_exchanged).map_or(Ok(()), |old| self.retire(group, old.file))
+        // The lock is held across the exchange, so that a reader can tell damage from a replacement.
+        let mut state = self.state.lock();
+        if complete.is_some() {
+            let State { segments, base_ends, .. } = &mut *state;
+            let last = segments.get_mut(&group).and_then(|it| it.ends.last_mut());
+            *last.or(base_ends.get_mut(&group)).expect("it was written to") = end.at;
+            state.write_positions.insert(group, end);
+            return Ok(());
+        }
+        let is_exchanged = self.disk.exchange(&path, &base_path(group))?;
+        state.base_ends.insert(group, end.at);
+        state.reused.with_slack.extend((end.at.salt != 0).then_some(group));
+        state.write_positions.insert(group, end);
+        let (old_segments, damaged) =
+            (state.take_segments(group), state.damaged.get(&group).copied());
+        drop((state, saving));
+        self.disk.sync_directory(DIRECTORY)?;
+        let Some(FramePosition { file: old, .. }) = old_base else { return Ok(()) };
+        if is_exchanged {
+            self.retire(&path, old, (damaged != Some(old)).then_some(FileKind::Base))?;
+        }
+        self.retire_segments(group, old, &old_segments)
     }
 
-    /// Reads about `max_bytes` of blocks of complete checkpoints, starting at `from` or at the
-    /// start of the file. Returns them with the position after them.
-    ///
-    /// Returns `None` if `from` is at no frame or in a file that has been replaced, or if damage has
-    /// already been reported. Damage is reported only once, because each report makes the shard
-    /// start rewriting the file from the beginning.
-    pub fn read(
+    /// Returns the file, which has not been synced, and the position after the frames.
+    fn write_frames(
         &self,
-        group: RaftGroupId,
-        from: Option<CheckpointPosition>,
-        max_bytes: usize,
-    ) -> Result<Option<(Vec<Bytes>, CheckpointPosition)>> {
-        let (path, state) = (file_path(group), self.state.lock());
-        let Some(&end) = state.checkpoint_ends.get(&group) else { return Ok(None) };
-        let start = from.map_or(end.start(), |CheckpointPosition { file, offset }| FramePosition {
-            file,
-            offset,
-            ..end
-        });
-        if start.file != end.file || state.damaged.get(&group) == Some(&end.file) {
-            return Ok(None);
-        }
-        let file = self.disk.open(&path);
-        drop(state);
-        let read = file.and_then(|file| match read_blocks(&*file, &path, start, end, max_bytes) {
-            // A backup's client chooses the position.
-            Err(Error::Corrupt { at, .. })
-                if at == start.offset && !is_at_a_frame(&*file, &path, start, end)? =>
-            {
-                Ok(None)
-            }
-            read => read.map(Some),
-        });
-        if read.as_ref().is_err_and(Error::is_damage) {
-            let mut state = self.state.lock();
-            // A file that has been replaced since we opened it may be overwritten or shortened.
-            if state.checkpoint_ends.get(&group).is_none_or(|now| now.file != end.file) {
-                return Ok(None);
-            }
-            state.damaged.insert(group, end.file);
-        }
-        read
+        path: &str,
+        start: &WritePosition,
+        blocks: &[Bytes],
+        last: FrameEnd,
+    ) -> Result<(Box<dyn File>, WritePosition)> {
+        let (file, sector_bytes) = (self.disk.open_direct(path)?, self.disk.sector_bytes());
+        let end = self.writer.lock().write(&*file, sector_bytes, start, blocks, last)?;
+        Ok((file, end))
     }
 
-    /// The size of the complete checkpoints in the Raft group's file.
+    /// The size of the complete checkpoints in the Raft group's files.
     pub fn file_bytes(&self, group: RaftGroupId) -> u64 {
-        self.state.lock().checkpoint_ends.get(&group).map_or(0, |end| end.offset)
+        self.state.lock().files(group).iter().map(|(_, end)| end.offset).sum()
     }
 
     /// The size of each draft that is being written.
     pub fn draft_bytes(&self) -> BTreeMap<RaftGroupId, u64> {
         let state = self.state.lock();
-        let drafts = state.write_positions.iter().filter(|&(group, next)| {
-            state.checkpoint_ends.get(group).is_none_or(|end| end.file != next.at.file)
-        });
+        let positions = state.write_positions.iter();
+        let drafts =
+            positions.filter(|&(&group, next)| state.complete_end(group, next.at).is_none());
         drafts.map(|(&group, next)| (group, next.at.offset)).collect()
     }
 
@@ -273,99 +295,37 @@ impl Checkpoints {
         unless_full(unless_missing(self.disk.remove_gradually(path)))
     }
 
-    /// Durably deletes the Raft group's file and its draft. If a power cut brought the file back,
-    /// it could be taken for that of a later replica.
+    /// Durably deletes the Raft group's files and its draft. If a power cut brought them back,
+    /// they could be taken for those of a later replica.
     pub fn remove(&self, group: RaftGroupId) -> Result<()> {
         let mut state = self.state.lock();
-        state.checkpoint_ends.remove(&group);
+        state.base_ends.remove(&group);
         state.write_positions.remove(&group);
+        let segments = state.take_segments(group);
         drop(state);
-        [file_path(group), draft_path(group)]
+        [base_path(group), draft_path(group)]
             .iter()
             .try_for_each(|path| unless_missing(self.disk.remove_gradually(path)))?;
-        self.disk.sync_directory(DIRECTORY)
+        self.disk.sync_directory(DIRECTORY)?;
+        // No other base is linked to the segments, so they may stay until the next start.
+        segments.iter().try_for_each(|it| self.remove_unused(&segment_path(group, it.file)))
     }
 
     /// Creates a draft with the next file number. Its first write will begin with its header.
     fn create_draft(&self, group: RaftGroupId, may_reuse: bool) -> Result<WritePosition> {
-        let file = {
-            let mut state = self.state.lock();
-            state.last_file += 1;
-            state.last_file
-        };
-        let salt = if may_reuse { self.take_spare(group)? } else { None };
-        match salt.is_none().then(|| self.disk.create(&draft_path(group))).transpose() {
-            // The directory has been deleted. Every file is then written again from memory.
-            Err(Error::Missing { .. }) => {
-                self.disk.create_directory(DIRECTORY)?;
-                self.disk.create(&draft_path(group))?;
-            }
-            created => drop(created?),
-        }
-        let at = FramePosition { file, offset: HEADER_BYTES, salt: salt.unwrap_or(0) };
-        Ok(WritePosition { at, lead_in: frame::encode_header(group, at) })
+        let file = self.state.lock().next_file();
+        let salt = self.create(&draft_path(group), may_reuse.then_some(FileKind::Base))?;
+        let at = FramePosition { file, offset: HEADER_BYTES, salt, last_checksum: 0 };
+        Ok(WritePosition { at, lead_in: frame::encode_header(group, at, None) })
     }
 }
 
-/// The start and the end of the last checkpoint from `from` on, before any damage. If there is none,
-/// both are `from`.
-fn last_checkpoint(file: &dyn File, from: FramePosition) -> Result<(FramePosition, FramePosition)> {
-    let (mut at, mut last, size) = (from, (from, from), file.size()?);
-    while let Some(CheckpointFrame { ends_checkpoint, next, .. }) =
-        unless_damaged(frame::read(file, at, size))?.flatten()
-    {
-        (at, last) = (next, if ends_checkpoint { (last.1, next) } else { last });
-    }
-    Ok(last)
-}
-
-fn read_blocks(
-    file: &dyn File,
-    path: &str,
-    start: FramePosition,
-    end: FramePosition,
-    max_bytes: usize,
-) -> Result<(Vec<Bytes>, CheckpointPosition)> {
-    if start.offset == HEADER_BYTES && checksummed::decode(path, &file.read(0, 512)?)?.is_none() {
-        return Err(Error::Corrupt { path: path.into(), at: 0 });
-    }
-    // The kernel's own read-ahead takes megabytes, which the log's flushes would queue behind.
-    file.disable_read_ahead();
-    file.prefetch(start.offset, (max_bytes as u64).min(end.offset.saturating_sub(start.offset)));
-    let (mut blocks, mut at) = (Vec::new(), start);
-    while at.offset < end.offset && at.offset - start.offset < max_bytes as u64 {
-        let CheckpointFrame { block, next, .. } = read_valid_frame(file, path, at, end)?;
-        blocks.push(block);
-        at = next;
-    }
-    Ok((blocks, CheckpointPosition { file: at.file, offset: at.offset }))
-}
-
-fn is_at_a_frame(
-    file: &dyn File,
-    path: &str,
-    position: FramePosition,
-    end: FramePosition,
-) -> Result<bool> {
-    let mut at = end.start();
-    while at.offset < position.offset {
-        at = read_valid_frame(file, path, at, end)?.next;
-    }
-    Ok(at.offset == position.offset)
-}
-
-fn read_valid_frame(
-    file: &dyn File,
-    path: &str,
-    at: FramePosition,
-    end: FramePosition,
-) -> Result<CheckpointFrame> {
-    let frame = frame::read(file, at, end.offset)?;
-    frame.ok_or_else(|| Error::Corrupt { path: path.into(), at: at.offset })
-}
-
-fn file_path(group: RaftGroupId) -> String {
+fn base_path(group: RaftGroupId) -> String {
     format!("{DIRECTORY}/{:05}.checkpoint", group.0)
+}
+
+fn segment_path(group: RaftGroupId, file: u64) -> String {
+    format!("{DIRECTORY}/{:05}.{file}.segment", group.0)
 }
 
 fn draft_path(group: RaftGroupId) -> String {

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 
-use super::frame::{self, FramePosition};
+use super::frame::{self, FrameEnd, FramePosition};
 use crate::disk::AlignedBuffer;
 use crate::{File, Result};
 
@@ -35,30 +35,32 @@ impl FrameWriter {
         sector_bytes: usize,
         WritePosition { at, lead_in }: &WritePosition,
         blocks: &[Bytes],
-        ends_checkpoint: bool,
+        last: FrameEnd,
     ) -> Result<WritePosition> {
         let (start, mut filled) = (at.offset - lead_in.len() as u64, lead_in.len());
         let position = |filled: usize| FramePosition { offset: start + filled as u64, ..*at };
-        let len = filled + blocks.iter().map(|block| frame::len(block)).sum::<usize>();
+        let ends = (1..).map(|count| if count == blocks.len() { last } else { FrameEnd::None });
+        let frames = blocks.iter().zip(ends);
+        let len = filled + frames.clone().map(|(block, end)| frame::len(block, end)).sum::<usize>();
         let padded = (position(len).offset.next_multiple_of(sector_bytes as u64) - start) as usize;
         let buffer = self.0.get(padded);
         buffer[..filled].copy_from_slice(lead_in);
-        for (count, block) in (1..).zip(blocks) {
-            let end_alignment = (ends_checkpoint && count == blocks.len()).then_some(sector_bytes);
-            let frame = &mut buffer[filled..][..frame::len(block)];
-            frame::encode(position(filled), block, end_alignment, frame);
+        let mut last_checksum = at.last_checksum;
+        for (block, end) in frames {
+            let frame = &mut buffer[filled..][..frame::len(block, end)];
+            last_checksum = frame::encode(position(filled), block, end, sector_bytes, frame);
             filled += frame.len();
         }
         buffer[len..].fill(0);
         let mut parts = (start..).step_by(WRITE_BYTES_MAX).zip(buffer.chunks(WRITE_BYTES_MAX));
         parts.try_for_each(|(offset, part)| file.write_at(offset, part))?;
 
-        let end = if ends_checkpoint { padded } else { len };
+        let end = if last == FrameEnd::None { len } else { padded };
         let repeated = if end == padded { end } else { padded.saturating_sub(sector_bytes) };
         let lead_in = buffer[repeated..end].to_vec();
         if padded > KEPT_BUFFER_BYTES_MAX {
             self.0 = AlignedBuffer::default();
         }
-        Ok(WritePosition { at: position(end), lead_in })
+        Ok(WritePosition { at: FramePosition { last_checksum, ..position(end) }, lead_in })
     }
 }

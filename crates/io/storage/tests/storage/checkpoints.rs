@@ -11,9 +11,9 @@ use proptest::prelude::*;
 
 use crate::log::{chunks, noise};
 
-const PARTITION: RaftGroupId = RaftGroupId(7);
+pub const PARTITION: RaftGroupId = RaftGroupId(7);
 const PATH: &str = "checkpoints/00007.checkpoint";
-const SALT: u64 = 0x5eed_5eed;
+pub const SALT: u64 = 0x5eed_5eed;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -42,7 +42,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     vec(prop_oneof![10 => save, 1 => Just(Step::Remove), 1 => Just(Step::ReleaseSpareRoom)], 0..9)
 }
 
-fn open(disk: &MemoryDisk) -> Result<(Checkpoints, Vec<Bytes>)> {
+pub fn open(disk: &MemoryDisk) -> Result<(Checkpoints, Vec<Bytes>)> {
     let files = Checkpoints::open(Arc::new(disk.clone()))?;
     files.reuse_files(SALT);
     let blocks = match files.groups()[..] {
@@ -53,7 +53,7 @@ fn open(disk: &MemoryDisk) -> Result<(Checkpoints, Vec<Bytes>)> {
 }
 
 /// As a peer would, a block at a time.
-fn read(files: &Checkpoints) -> Result<Vec<Bytes>> {
+pub fn read(files: &Checkpoints) -> Result<Vec<Bytes>> {
     let (mut all, mut from) = (Vec::new(), None);
     while let Some((blocks, next)) = files.read(PARTITION, from, 1)?
         && !blocks.is_empty()

@@ -1,6 +1,7 @@
 //! Storage through its public interface, on disks that crash, rot and fill up.
 
 mod background_work;
+mod checkpoint_segments;
 mod checkpoints;
 mod compaction;
 mod compression;

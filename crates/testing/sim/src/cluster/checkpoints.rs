@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
-use kore_model::RaftGroupId;
+use kore_model::{CheckpointTarget, RaftGroupId};
 use kore_node::{CheckpointCursor, CheckpointTask as Task, Input, SnapshotChunk, Worker};
 use kore_storage::{CheckpointPosition, Checkpoints, Error, EventStore};
 
@@ -28,12 +28,12 @@ impl Checkpointer {
         let Some(&(group, ref task)) = self.tasks.front() else { return Ok(None) };
         match *task {
             Task::Reserve { .. } => self.files.remove_draft(group).map(|()| None),
-            Task::Write { fresh, ref blocks, ref end_offsets, .. } => {
+            Task::Write { target, ref blocks, ref end_offsets, .. } => {
                 events.sync_all(end_offsets.iter().flat_map(BTreeMap::keys))?;
                 if end_offsets.is_some() {
                     self.files.save_map(map.version, || Worker::encode_map(map))?;
                 }
-                self.files.save(group, fresh, blocks, end_offsets.is_some()).map(|()| None)
+                self.files.write(group, target, blocks, end_offsets.is_some()).map(|()| None)
             }
             Task::Read { from, max_bytes, .. } => {
                 let from = from
@@ -51,7 +51,10 @@ impl Checkpointer {
     /// Deletes the new file that the first task is for, and returns whether there is one.
     fn give_up_draft(&self) -> Result<bool, Error> {
         let is_draft = match self.tasks.front() {
-            Some((_, Task::Reserve { .. } | Task::Write { fresh: true, .. })) => true,
+            Some((
+                _,
+                Task::Reserve { .. } | Task::Write { target: CheckpointTarget::NewBase, .. },
+            )) => true,
             Some((id, Task::Write { .. })) => self.files.draft_bytes().contains_key(id),
             _ => false,
         };

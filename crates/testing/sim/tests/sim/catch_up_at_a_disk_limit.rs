@@ -76,7 +76,7 @@ fn a_slow_transfer_does_not_fill_the_disk_of_its_sender() -> Judgement {
     for _ in 0..2 * ROWS {
         story.write(1)?;
         story.world.run_for(Duration::from_millis(20))?;
-        let bytes = story.bytes_under("checkpoints/00000.checkpoint", c) as usize;
+        let bytes = story.checkpoint_bytes(c) as usize;
         assert!(bytes < 2 * ROWS * ROW_BYTES, "C's file has {bytes} bytes");
     }
     assert!(story.replica(b).restoring);

@@ -139,10 +139,8 @@ impl Story {
         timeout: Duration,
     ) -> Judgement<Option<Response>> {
         for host in [self.leader, self.c] {
-            let bytes = self.bytes_under("checkpoints/00000.checkpoint", host);
-            let state = self.replica(host).bytes;
-            let file = bytes - self.bytes_under("checkpoints/00000.checkpoint.", host);
-            assert!(file < state * 3 / 2, "the file has {file} bytes, and the state {state}");
+            let (bytes, state) = (self.checkpoint_bytes(host), self.replica(host).bytes);
+            assert!(bytes < state * 3 / 2, "the file has {bytes} bytes, and the state {state}");
             let is_near = bytes > state * 6 / 5;
             self.world.cluster.set_near_limit(host, is_near.then_some(Resource::Disk));
         }
@@ -326,6 +324,12 @@ impl Story {
 
     pub fn log_bytes(&self, host: HostId) -> u64 {
         self.bytes_under("wal/", host)
+    }
+
+    /// The size of the first group's base and segments.
+    pub fn checkpoint_bytes(&self, host: HostId) -> u64 {
+        self.bytes_under("checkpoints/00000.", host)
+            - self.bytes_under("checkpoints/00000.draft", host)
     }
 
     pub fn bytes_under(&self, prefix: &str, host: HostId) -> u64 {

@@ -5,6 +5,7 @@ mod backup;
 mod catch_up;
 mod catch_up_at_a_disk_limit;
 mod catch_up_at_a_memory_limit;
+mod checkpoint_segments;
 mod chosen_ids;
 mod clocks;
 mod clocks_accepted;

@@ -234,3 +234,51 @@ async fn reused_checkpoint_files_give_their_room_back_and_outlast_a_power_cut() 
         assert!(kore.value(key).await.is_some_and(|row| row == value(count - 1)), "{key:?}");
     }
 }
+
+/// Each round overwrites a few rows, adds a lasting one and deletes another.
+#[tokio::test]
+async fn checkpoint_segments_are_dropped_and_reused_through_power_cuts_with_no_rewrite() {
+    const LASTING: usize = 400;
+    const HOT: usize = 40;
+    let power = PowerCuts::new().unwrap();
+    let mut kore = start(Kore::options(1), power.env()).await;
+    let directory = kore.nodes.data_dir(0).join("checkpoints");
+    let of_kind = |kind: &str| {
+        let paths = fs::read_dir(&directory).unwrap().map(|file| file.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|it| it == kind)))
+    };
+    let keys = Vec::from_iter((0..2 * LASTING).map(|it| kore.key_on(0, &it.to_string())));
+    let (hot, lasting) = keys.split_at(HOT);
+    for (number, key) in lasting[..LASTING].iter().enumerate() {
+        committed(kore.client.commit_outcome(Batch::new().put(key.clone(), value(number))).await);
+    }
+    let (mut round, mut bases) = (0, Vec::new());
+    for _ in 0..4 {
+        let mut seen = Vec::new();
+        until("segments are dropped and kept as spares", async || {
+            let moved = Batch::new().put(lasting[LASTING + round].clone(), value(LASTING + round));
+            committed(kore.client.commit_outcome(moved.delete(lasting[round].clone())).await);
+            round += 1;
+            for key in hot {
+                let put = Batch::new().put(key.clone(), value(round));
+                committed(kore.client.commit_outcome(put).await);
+            }
+            let segments = of_kind("segment");
+            seen.extend(segments.clone());
+            seen.sort();
+            seen.dedup();
+            seen.len() > segments.len() + 2 && !of_kind("spare").is_empty()
+        })
+        .await;
+        cut_power(&mut kore, &power);
+        for key in hot {
+            assert!(kore.value(key).await.is_some_and(|row| row == value(round)), "{key:?}");
+        }
+        for (number, key) in lasting[..LASTING + round].iter().enumerate() {
+            let expected = (number >= round).then(|| value(number));
+            assert!(kore.value(key).await == expected.map(Into::into), "row {number}");
+        }
+        bases.push(fs::read(directory.join("00000.checkpoint")).unwrap());
+    }
+    assert!(bases.is_sorted_by(|old, new| new.starts_with(old)), "the base was rewritten");
+}

@@ -50,13 +50,20 @@ fn size(name: &str) -> u64 {
     fs::metadata(data_dir().join(name)).map_or(0, |file| file.len())
 }
 
+/// The size of the first group's base and segments.
+fn checkpoint_size() -> u64 {
+    let files = fs::read_dir(data_dir().join("checkpoints")).into_iter().flatten().flatten();
+    let names = files.map(|it| it.file_name().into_string().unwrap());
+    let ours = names.filter(|it| it.starts_with("00000.") && !it.ends_with(".draft"));
+    ours.map(|name| size(&format!("checkpoints/{name}"))).sum()
+}
+
 /// The partition is larger than the file system's reserve, and its file is too small to be rewritten
 /// while there is room.
 #[tokio::test]
 async fn a_full_disk_still_has_room_to_rewrite_its_largest_partition() {
     const ROW_BYTES: u64 = 500_000;
     const ROWS: u64 = 60;
-    const FILE: &str = "checkpoints/00000.checkpoint";
     let test = "a_full_disk_still_has_room_to_rewrite_its_largest_partition";
     let Some(kore) = on_a_small_volume(test, 1, "8MiB").await else { return };
     let put = async |row: u64| {
@@ -66,7 +73,7 @@ async fn a_full_disk_still_has_room_to_rewrite_its_largest_partition() {
     let mut rows = (0..ROWS).cycle();
     until("a fifth of the file is waste", async || {
         put(rows.next().unwrap()).await;
-        size(FILE) > ROWS * ROW_BYTES / 4 * 5
+        checkpoint_size() > ROWS * ROW_BYTES / 4 * 5
     })
     .await;
     until("the node owns the room", async || size("ballast") > ROWS * ROW_BYTES).await;
@@ -74,8 +81,8 @@ async fn a_full_disk_still_has_room_to_rewrite_its_largest_partition() {
     fill_volume();
     until("the waste is gone", async || {
         // The other writer takes whatever is given up to it, unless a rewrite is writing there now.
-        let is_rewriting = data_dir().join(FILE).with_extension("draft").exists();
-        let has_waste = size(FILE) >= ROWS * ROW_BYTES / 10 * 11;
+        let is_rewriting = data_dir().join("checkpoints/00000.draft").exists();
+        let has_waste = checkpoint_size() >= ROWS * ROW_BYTES / 10 * 11;
         if has_waste && !is_rewriting {
             fill_volume();
         }
@@ -98,7 +105,7 @@ async fn waste_never_takes_the_room_for_its_rewrite_in_a_directory_of_many_files
     (0..100_000).for_each(|name: u32| fs::write(many.join(name.to_string()), "").unwrap());
     kore.nodes.restart(0).unwrap();
     let state = (ROWS * ROW_BYTES) as u64;
-    let has_no_waste = |_: &usize| size("checkpoints/00000.checkpoint") < state / 4 * 5;
+    let has_no_waste = |_: &usize| checkpoint_size() < state / 4 * 5;
     for row in (0..ROWS).cycle().take_while(has_no_waste) {
         kore.client.put(kore.key_on(0, &row.to_string()), vec![7; ROW_BYTES]).await.unwrap();
     }

@@ -10,17 +10,21 @@
 //! hash table to resize, and nearly every lookup is in the newest bucket, which is in the CPU's
 //! cache.
 
+mod saving;
+
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
+use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use itertools::Itertools;
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{AbortReason, FinalOutcome, FoundState, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::saving::RequestIdDelta;
+use self::saving::SegmentContents;
 use crate::first_sends::FirstSends;
 use crate::hash_index::HashIndex;
 use crate::prefetch::prefetch_bytes;
@@ -56,10 +60,11 @@ pub(crate) struct RequestIds {
     bytes: usize,
     /// The buckets with outcomes that no checkpoint has yet.
     dirty: BTreeSet<BucketKey>,
-    /// The buckets that a checkpoint has, and that have since expired.
-    tombstones: Vec<BucketKey>,
+    /// The buckets that a checkpoint has, and that have since expired, each with whether the base has it.
+    tombstones: Vec<(BucketKey, bool)>,
     /// The buckets whose `until` a leap has moved since the last checkpoint.
     moved: BTreeSet<BucketKey>,
+    segments: SegmentContents,
     /// The least `kept_longer_than` of the orders to give up IDs.
     pub given_up_over: Option<Duration>,
     pub first_sends: FirstSends,
@@ -88,13 +93,15 @@ struct TimeBucket {
     bytes: usize,
     /// How many of the outcomes a checkpoint has.
     saved: usize,
+    /// Whether the base of the checkpoints has any.
+    is_in_base: bool,
 }
 
 /// One request ID and its final outcome.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct StoredOutcome {
     #[serde(with = "serde_bytes")]
-    digest: Digest,
+    pub digest: Digest,
     #[serde(with = "serde_bytes")]
     fingerprint: [u8; 8],
     outcome: PackedOutcome,
@@ -102,29 +109,6 @@ pub(crate) struct StoredOutcome {
 
 /// An encoded [`FinalOutcome`].
 type PackedOutcome = SmallVec<[u8; INLINE_BYTES]>;
-
-/// A change to the request IDs that the next checkpoint must write.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum RequestIdDelta {
-    Tombstone(BucketKey),
-    Outcome {
-        key: BucketKey,
-        until: Timestamp,
-        is_chosen: bool,
-        stored: StoredOutcome,
-    },
-    /// A leap has moved the bucket's `until`.
-    Moved {
-        key: BucketKey,
-        until: Timestamp,
-    },
-}
-
-impl RequestIdDelta {
-    pub fn digest_mut(&mut self) -> Option<&mut Digest> {
-        if let Self::Outcome { stored, .. } = self { Some(&mut stored.digest) } else { None }
-    }
-}
 
 impl StoredOutcome {
     /// Whether the request is a retry of the one that stored this, or either is a cancellation.
@@ -191,6 +175,7 @@ impl RequestIds {
             dirty: BTreeSet::new(),
             tombstones: Vec::new(),
             moved: BTreeSet::new(),
+            segments: SegmentContents::default(),
             given_up_over: None,
             first_sends: FirstSends::default(),
         }
@@ -297,7 +282,9 @@ impl RequestIds {
         bucket.bytes -= stored.bytes();
         (self.len, self.bytes) = (self.len - 1, self.bytes - stored.bytes());
         // A checkpoint can only add to a bucket, so it must write this one anew.
-        self.tombstones.extend((std::mem::take(&mut bucket.saved) > 0).then_some(key));
+        let (saved, is_in_base) = (take(&mut bucket.saved), take(&mut bucket.is_in_base));
+        self.tombstones.extend((saved > 0).then_some((key, is_in_base)));
+        self.segments.forget(key);
         self.dirty.insert(key);
         (until, stored)
     }
@@ -418,96 +405,24 @@ impl RequestIds {
 
     /// Removes a bucket. Returns its `until`, and its outcomes, each with whether its ID is chosen.
     fn take_bucket(&mut self, key: BucketKey) -> (Timestamp, Vec<(StoredOutcome, bool)>) {
-        let outcomes = self.outcomes_from(key, 0).collect();
+        let all = self.buckets[&key].outcomes.iter().enumerate();
+        let outcomes = all.map(|(at, it)| (it.clone(), self.is_chosen(key, at, it))).collect();
         (self.remove_with_tombstone(key).until, outcomes)
     }
 
-    /// The bucket's outcomes from this one on, each with whether its ID is chosen.
-    fn outcomes_from(
-        &self,
-        key: BucketKey,
-        first: usize,
-    ) -> impl Iterator<Item = (StoredOutcome, bool)> {
-        self.buckets[&key].outcomes[first..].iter().zip(first as u32..).map(move |(stored, at)| {
-            let place =
-                self.chosen.find(self.chosen.hash(u128::from_ne_bytes(stored.digest)), |it| {
-                    it == OutcomePlace(key, at)
-                });
-            (stored.clone(), place.is_some())
-        })
-    }
-
-    fn unsaved_in(&self, key: BucketKey) -> impl Iterator<Item = RequestIdDelta> {
-        let TimeBucket { until, saved, .. } = self.buckets[&key];
-        self.outcomes_from(key, saved).map(move |(stored, is_chosen)| RequestIdDelta::Outcome {
-            key,
-            until,
-            is_chosen,
-            stored,
-        })
+    /// Whether `stored`, which has this number in its bucket, is of a chosen ID.
+    fn is_chosen(&self, key: BucketKey, at: usize, stored: &StoredOutcome) -> bool {
+        let hash = || self.chosen.hash(u128::from_ne_bytes(stored.digest));
+        let is_place = |it| it == OutcomePlace(key, at as u32);
+        self.chosen.len() > 0 && self.chosen.find(hash(), is_place).is_some()
     }
 
     fn remove_with_tombstone(&mut self, key: BucketKey) -> TimeBucket {
         self.dirty.remove(&key);
         self.moved.remove(&key);
         let bucket = self.remove(key).expect("the bucket exists");
-        self.tombstones.extend((bucket.saved > 0).then_some(key));
+        self.tombstones.extend((bucket.saved > 0).then_some((key, bucket.is_in_base)));
         bucket
-    }
-
-    /// Makes the next checkpoint write every ID.
-    pub fn mark_all_dirty(&mut self) {
-        self.tombstones.clear();
-        self.moved.clear();
-        self.dirty = self.keys.clone();
-        self.buckets.values_mut().for_each(|bucket| bucket.saved = 0);
-    }
-
-    pub fn dirty_count(&self) -> usize {
-        let dirty = self.dirty.iter().map(|key| &self.buckets[key]);
-        self.tombstones.len()
-            + self.moved.len()
-            + dirty.map(|it| it.outcomes.len() - it.saved).sum::<usize>()
-    }
-
-    /// Passes one change after another to `save`, until it returns false or none is left.
-    pub fn save(&mut self, mut save: impl FnMut(RequestIdDelta) -> bool) {
-        let mut has_room = true;
-        while has_room && let Some(key) = self.tombstones.pop() {
-            has_room = save(RequestIdDelta::Tombstone(key));
-        }
-        while has_room && let Some(key) = self.moved.pop_first() {
-            has_room = save(RequestIdDelta::Moved { key, until: self.buckets[&key].until });
-        }
-        while has_room && let Some(&key) = self.dirty.first() {
-            let saves = self.unsaved_in(key).map(&mut save).inspect(|&more| has_room = more);
-            let count = saves.take_while_inclusive(|&more| more).count();
-            let bucket = self.buckets.get_mut(&key).expect("a dirty bucket exists");
-            bucket.saved += count;
-            if bucket.saved == bucket.outcomes.len() {
-                self.dirty.pop_first();
-            }
-        }
-    }
-
-    /// The changes that [`Self::save`] would pass on, without marking any as saved.
-    pub fn unsaved(&self) -> impl Iterator<Item = RequestIdDelta> {
-        let moved = |&key| RequestIdDelta::Moved { key, until: self.buckets[&key].until };
-        (self.tombstones.iter().copied().map(RequestIdDelta::Tombstone))
-            .chain(self.moved.iter().map(moved))
-            .chain(self.dirty.iter().flat_map(|&key| self.unsaved_in(key)))
-    }
-
-    pub fn load(&mut self, change: RequestIdDelta) {
-        match change {
-            RequestIdDelta::Tombstone(key) => drop(self.remove(key)),
-            RequestIdDelta::Outcome { key, until, is_chosen, stored } => {
-                self.insert(key, until, is_chosen, stored).saved += 1;
-            }
-            RequestIdDelta::Moved { key, until } => {
-                self.buckets.entry(key).and_modify(|bucket| bucket.until = until);
-            }
-        }
     }
 
     #[inline(always)]
@@ -577,6 +492,7 @@ impl RequestIds {
 
     fn remove(&mut self, key: BucketKey) -> Option<TimeBucket> {
         self.keys.remove(&key);
+        self.segments.forget(key);
         let bucket = self.buckets.remove(&key)?;
         self.len -= bucket.outcomes.len();
         self.bytes -= bucket.bytes;
@@ -640,8 +556,8 @@ mod tests {
             assert_eq!(send(&mut ids, chosen(number, 1000, KEEP), 1000), None);
         }
         for (number, first_sent) in [(0, 5000), (3, 5000), (0, 6000), (3, 9000)] {
-            ids.save(|change| {
-                loaded.load(change);
+            ids.save(None, |change| {
+                loaded.load(change, None);
                 true
             });
             let later = chosen(number, first_sent, KEEP);
@@ -649,7 +565,7 @@ mod tests {
             assert_eq!(send(&mut ids, later, 9000), replay());
             assert!(ids.lasts(&later, &replay().unwrap()));
         }
-        ids.unsaved().for_each(|change| loaded.load(change));
+        ids.unsaved().for_each(|change| loaded.load(change, None));
         for mut ids in [ids, loaded] {
             assert_eq!((ids.len(), ids.bytes()), (4, 4 * size_of::<StoredOutcome>()));
             assert_eq!(send(&mut ids, chosen(2, 1000, KEEP), 11_000), replay());
@@ -689,13 +605,13 @@ mod tests {
                 let id = RequestIdPart { digest: [number; 16], fingerprint: [0; 8], lifetime };
                 ids.remember(&id, &pack(&Ok(Default::default())), time);
             }
-            ids.save(|change| {
-                loaded.load(change);
+            ids.save(None, |change| {
+                loaded.load(change, None);
                 true
             });
             ids.move_all(by_ms);
             assert_eq!(ids.dirty_count(), 1);
-            ids.unsaved().for_each(|change| loaded.load(change));
+            ids.unsaved().for_each(|change| loaded.load(change, None));
             assert_eq!(loaded.len(), 100);
             assert!(loaded.expired(end).is_none() && loaded.expired(end.moved(1)).is_some());
         }

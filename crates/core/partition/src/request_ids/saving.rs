@@ -1,0 +1,247 @@
+//! Writes request IDs to checkpoints, and loads them.
+//!
+//! A checkpoint only adds outcomes to a bucket, in their order, or deletes the whole bucket. So the
+//! base has a bucket's first outcomes, and each segment has a range of the next.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use kore_model::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::{BucketKey, RequestIds, StoredOutcome};
+use crate::checkpoint_segments::SegmentId;
+use crate::codec::Codec;
+
+/// A run takes no further outcome once it is about this large.
+const RUN_BYTES: usize = 2 << 10;
+
+/// A change to the request IDs that the next checkpoint must write.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RequestIdDelta<'a> {
+    Tombstone(BucketKey),
+    /// What [`Self::Outcomes`] was up to cluster version 7. It is only read.
+    Outcome {
+        key: BucketKey,
+        until: Timestamp,
+        is_chosen: bool,
+        stored: StoredOutcome,
+    },
+    /// A leap has moved the bucket's `until`.
+    Moved {
+        key: BucketKey,
+        until: Timestamp,
+    },
+    Outcomes(OutcomeRun<'a>),
+}
+
+/// Consecutive outcomes of one bucket.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct OutcomeRun<'a> {
+    key: BucketKey,
+    until: Timestamp,
+    is_chosen: bool,
+    pub outcomes: Cow<'a, [StoredOutcome]>,
+}
+
+/// What the segments have, and the base lacks.
+#[derive(Clone, Debug, Default)]
+pub(super) struct SegmentContents {
+    outcomes: BTreeMap<SegmentId, BTreeMap<BucketKey, Range<usize>>>,
+    tombstones: Vec<BucketKey>,
+    moved: BTreeSet<BucketKey>,
+}
+
+impl OutcomeRun<'_> {
+    /// Writes the checkpoint's item for it, as Serde would in several times as many instructions.
+    pub fn write_item(&self, out: &mut Vec<u8>) {
+        // The variants `Item::RequestId` and `RequestIdDelta::Outcomes`.
+        out.extend([2, 3]);
+        [self.key.0, self.until].iter().for_each(|time| time.write(out));
+        out.push(self.is_chosen.into());
+        (self.outcomes.len() as u64).write(out);
+        for StoredOutcome { digest, fingerprint, outcome } in &*self.outcomes {
+            let mut head = [16; 1 + 16 + 1 + 8];
+            head[1..17].copy_from_slice(digest);
+            head[17] = 8;
+            head[18..].copy_from_slice(fingerprint);
+            out.extend_from_slice(&head);
+            (&outcome[..]).write(out);
+        }
+    }
+}
+
+impl SegmentContents {
+    /// Call it when a bucket is deleted from the checkpoints.
+    pub fn forget(&mut self, key: BucketKey) {
+        self.outcomes.values_mut().for_each(|buckets| _ = buckets.remove(&key));
+        self.moved.remove(&key);
+    }
+}
+
+impl RequestIds {
+    /// Makes the next checkpoint write every ID.
+    pub fn mark_all_dirty(&mut self) {
+        (self.tombstones, self.moved, self.segments) = Default::default();
+        self.dirty = self.keys.clone();
+        self.buckets.values_mut().for_each(|it| (it.saved, it.is_in_base) = (0, false));
+    }
+
+    pub fn dirty_count(&self) -> usize {
+        let dirty = self.dirty.iter().map(|key| &self.buckets[key]);
+        self.tombstones.len()
+            + self.moved.len()
+            + dirty.map(|it| it.outcomes.len() - it.saved).sum::<usize>()
+    }
+
+    /// Passes one change after another to `save`, for this segment or else the base. Returns false as
+    /// soon as that does.
+    pub fn save(
+        &mut self,
+        segment: Option<SegmentId>,
+        mut save: impl FnMut(RequestIdDelta) -> bool,
+    ) -> bool {
+        let mut has_room = true;
+        while has_room && let Some((key, is_in_base)) = self.tombstones.pop() {
+            self.segments.tombstones.extend(segment.and(is_in_base.then_some(key)));
+            has_room = save(RequestIdDelta::Tombstone(key));
+        }
+        while has_room && let Some(key) = self.moved.pop_first() {
+            self.mark_move_saved(key, segment);
+            has_room = save(self.moved_delta(key));
+        }
+        while has_room && let Some(&key) = self.dirty.first() {
+            let unsaved = self.unsaved_in(key);
+            let run = self.first_run(key, unsaved.clone());
+            let count = run.outcomes.len();
+            has_room = save(RequestIdDelta::Outcomes(run));
+            self.mark_saved(key, count, segment);
+            if count == unsaved.len() {
+                self.dirty.pop_first();
+            }
+        }
+        has_room
+    }
+
+    /// Like [`Self::save`], for what the base needs to replace these segments, which are the oldest.
+    pub fn promote(
+        &mut self,
+        ids: &[SegmentId],
+        mut save: impl FnMut(RequestIdDelta) -> bool,
+    ) -> bool {
+        let mut has_room = true;
+        while has_room && let Some(key) = self.segments.tombstones.pop() {
+            has_room = save(RequestIdDelta::Tombstone(key));
+        }
+        while has_room && let Some(key) = self.segments.moved.pop_first() {
+            has_room = save(self.moved_delta(key));
+        }
+        for id in ids {
+            let mut buckets = self.segments.outcomes.remove(id).unwrap_or_default();
+            while has_room && let Some((key, range)) = buckets.pop_first() {
+                let run = self.first_run(key, range.clone());
+                let rest = range.start + run.outcomes.len()..range.end;
+                has_room = save(RequestIdDelta::Outcomes(run));
+                self.buckets.get_mut(&key).expect("a saved bucket exists").is_in_base = true;
+                buckets.extend((!rest.is_empty()).then_some((key, rest)));
+            }
+            self.segments.outcomes.extend((!buckets.is_empty()).then_some((*id, buckets)));
+        }
+        has_room
+    }
+
+    /// About how much a promotion of the segment would write.
+    pub fn surviving_bytes(&self, id: SegmentId) -> usize {
+        let ranges = self.segments.outcomes.get(&id).into_iter().flatten();
+        let bytes = ranges.map(|(key, range)| {
+            let bucket = &self.buckets[key];
+            bucket.bytes / bucket.outcomes.len() * range.len()
+        });
+        bytes.sum()
+    }
+
+    pub fn unpromoted_deletion_bytes(&self) -> usize {
+        size_of_val(&self.segments.tombstones[..])
+    }
+
+    /// The changes that [`Self::save`] would pass on, without marking any as saved.
+    pub fn unsaved(&self) -> impl Iterator<Item = RequestIdDelta<'_>> {
+        let runs = move |&key| {
+            let mut left = self.unsaved_in(key);
+            std::iter::from_fn(move || {
+                let run = (!left.is_empty()).then(|| self.first_run(key, left.clone()))?;
+                left.start += run.outcomes.len();
+                Some(RequestIdDelta::Outcomes(run))
+            })
+        };
+        (self.tombstones.iter().map(|&(key, _)| RequestIdDelta::Tombstone(key)))
+            .chain(self.moved.iter().map(|&key| self.moved_delta(key)))
+            .chain(self.dirty.iter().flat_map(runs))
+    }
+
+    /// Applies a change that comes from this segment of a checkpoint, or else from its base.
+    pub fn load(&mut self, change: RequestIdDelta, segment: Option<SegmentId>) {
+        match change {
+            RequestIdDelta::Tombstone(key) => {
+                let is_in_base = self.remove(key).is_some_and(|it| it.is_in_base);
+                self.segments.tombstones.extend(segment.and(is_in_base.then_some(key)));
+            }
+            RequestIdDelta::Outcome { key, until, is_chosen, stored } => {
+                self.insert(key, until, is_chosen, stored);
+                self.mark_saved(key, 1, segment);
+            }
+            RequestIdDelta::Moved { key, until } => {
+                let Some(bucket) = self.buckets.get_mut(&key) else { return };
+                bucket.until = until;
+                self.mark_move_saved(key, segment);
+            }
+            RequestIdDelta::Outcomes(OutcomeRun { key, until, is_chosen, outcomes }) => {
+                let count = outcomes.len();
+                for stored in outcomes.into_owned() {
+                    self.insert(key, until, is_chosen, stored);
+                }
+                if count > 0 {
+                    self.mark_saved(key, count, segment);
+                }
+            }
+        }
+    }
+
+    fn unsaved_in(&self, key: BucketKey) -> Range<usize> {
+        let bucket = &self.buckets[&key];
+        bucket.saved..bucket.outcomes.len()
+    }
+
+    fn moved_delta(&self, key: BucketKey) -> RequestIdDelta<'_> {
+        RequestIdDelta::Moved { key, until: self.buckets[&key].until }
+    }
+
+    /// The first run of these outcomes of the bucket. There must be some.
+    fn first_run(&self, key: BucketKey, range: Range<usize>) -> OutcomeRun<'_> {
+        let bucket = &self.buckets[&key];
+        let is_chosen_at = |at: usize| self.is_chosen(key, at, &bucket.outcomes[at]);
+        let (first, is_chosen, mut bytes) = (range.start, is_chosen_at(range.start), 0);
+        let fits = range.take_while(|&at| {
+            let has_room = bytes < RUN_BYTES;
+            bytes += bucket.outcomes[at].bytes();
+            has_room && is_chosen_at(at) == is_chosen
+        });
+        let outcomes = Cow::Borrowed(&bucket.outcomes[first..first + fits.count()]);
+        OutcomeRun { key, until: bucket.until, is_chosen, outcomes }
+    }
+
+    /// Notes where the bucket's next `count` outcomes are saved.
+    fn mark_saved(&mut self, key: BucketKey, count: usize, segment: Option<SegmentId>) {
+        let bucket = self.buckets.get_mut(&key).expect("a saved bucket exists");
+        let first = bucket.saved;
+        bucket.saved += count;
+        let Some(id) = segment else { return bucket.is_in_base = true };
+        let buckets = self.segments.outcomes.entry(id).or_default();
+        buckets.entry(key).or_insert(first..first).end = bucket.saved;
+    }
+
+    fn mark_move_saved(&mut self, key: BucketKey, segment: Option<SegmentId>) {
+        self.segments.moved.extend(segment.and(self.buckets[&key].is_in_base.then_some(key)));
+    }
+}
