@@ -28,10 +28,13 @@ use crate::replica::RaftGroup;
 use crate::state::LogFill;
 use crate::{CheckpointTask, Effect, RewriteRoom, WorkerId};
 
-/// A checkpoint is due when the log has grown by this fraction of its usual size since the first entry
+/// A checkpoint is due when the log has grown by this fraction of its [`log_span`] since the first entry
 /// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that
 /// groups do not fall due together.
 const DUE_AGE: Range<f64> = 0.25..0.5;
+/// A log that may grow needs no margin for a late checkpoint, so checkpoints wait this much longer. They are
+/// then still due before entries go, and a row that changes every second is written less often.
+const DUE_STRETCH: f64 = 1.4;
 const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(120);
 /// A file is rewritten once it is this many times the size of the state. The factor is drawn for
 /// each file, because groups grow alike and would otherwise all be rewritten at once.
@@ -256,7 +259,7 @@ impl CheckpointScheduler {
             || state.last_tiered_index() > raft.checkpoint_index();
         let is_fetched = cx.now.instant < self.fetched_until && !cx.is_disk_scarce();
         let bytes_min = if is_fetched { FETCHED_DUE_BYTES_MIN } else { 0.0 };
-        let due_bytes = bytes_min.max(self.due_age * raft.usual_log_bytes(cx));
+        let due_bytes = bytes_min.max(self.due_age * log_span(raft, cx));
         let is_stale = || {
             state.index() > raft.checkpoint_index()
                 && (is_urgent || raft.logged_since_checkpoint(cx) > due_bytes)
@@ -275,7 +278,7 @@ impl CheckpointScheduler {
 
     /// Whether the log, a peer, a backup or a short disk waits for the checkpoint.
     fn is_awaited(&self, raft: &RaftGroup, cx: &Context) -> bool {
-        raft.logged_since_checkpoint(cx) > HURRIED_AGE * raft.usual_log_bytes(cx)
+        raft.logged_since_checkpoint(cx) > HURRIED_AGE * log_span(raft, cx)
             || raft.is_restoring()
             || self.due_at <= cx.now.instant
             || cx.now.instant < self.fetched_until.max(self.pinned_until)
@@ -480,6 +483,12 @@ impl CheckpointScheduler {
         (self.progress, self.file_bytes) = (Some(progress), self.file_bytes + slice.bytes);
         cx.effects.push(Effect::Checkpoint { group: state.id(), task });
     }
+}
+
+/// The size of the log by which a group's checkpoints are spaced.
+fn log_span(raft: &RaftGroup, cx: &Context) -> f64 {
+    let stretched = cx.log_budget().min(DUE_STRETCH * cx.usual_log_bytes(0));
+    stretched.max(raft.usual_log_bytes(cx))
 }
 
 /// The write load, from 0 to 1, of a node whose log has grown by `logged` bytes in `span`.
