@@ -40,7 +40,24 @@ Segments begin only once a 32nd of the state is waste, so the rows of a first bu
 - **Request IDs are written in runs,** which share their bucket's key and time, and with no Serde.
 - **Checkpoints are 1.4 times as far apart** where the log may grow beyond its usual size. They are still due before entries go. An order changes every second, and each checkpoint writes its latest state.
 
-FIGURES
+## What it gained
+
+These are real nodes on one busy machine, running the main job scaled down: the rate, the preload and the log's size alike. Each cell is one verified run.
+The figure is the bytes written to checkpoint files for an update, on three replicas. Full scale was not run here.
+
+| run | before | segments, and runs of IDs | also 1.4 times as far apart |
+|---|--:|--:|--:|
+| 12,000 a second, 8 groups, seconds 30 to 88 | 2,325 | 1,335 | |
+| 1,600 a second, 2 groups, seconds 90 to 420 | 2,318 | 1,629 | 1,261 |
+
+The last column is the same build with a log 1.4 times as large, since so small a log never grows. Segments and runs of IDs were not measured apart. By our sums the runs save 50 bytes.
+In the second row, 219 updates of the old build failed in a stall of the machine.
+
+**All these figures are higher than at full scale,** where the old build's checkpoints took about 1,200. A node this slow does not count as busy, so its files may grow only to twice the state's size, and not three times. Its checkpoints
+are also about a second apart, so each state of an order is written, and each checkpoint repeats the intents of 15 to 100 ms. By our sums the second row's segments pass that lower limit, so it still has promotions and rewrites.
+
+The rest of the first row's old run was 2,966 bytes of log and 1,073 of events. The log's are 2,670 of records, 108 of blocks' trailers, and about 190 of padding, framing and new segments' zeroes.
+No sector of the log is written twice. The device's count says nothing at this scale: its 9,100 bytes include the file system's writes for each small sync.
 
 ## What it costs, and what is left
 

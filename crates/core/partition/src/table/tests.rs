@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::{Layout, Version};
+use kore_model::{Layout, TableId, Version};
 use kore_time::DeletionDelays;
 use proptest::prelude::*;
 
 use super::*;
+use crate::CheckpointSlice;
+use crate::checkpoint::Item;
+use crate::codec::Reader;
 
 const UNSEEN: Option<fn(RowRef)> = None;
 
@@ -163,4 +166,50 @@ fn a_sweep_tells_apart_rows_whose_keys_have_the_same_hash() {
     assert!(table.index.values().all(|it| table.store.get(it).expires == Some(Timestamp(1))));
     table.expire(Timestamp(1), DeletionDelays::NONE, usize::MAX, |_, _| true, UNSEEN);
     assert!((0..8).all(|it| table.sizes().of(kore_model::PartitionId(it)) == (0, 0)));
+}
+
+proptest! {
+    /// So many rows come and go that they move between pages, and their places must move with them.
+    #[test]
+    fn a_base_and_its_last_segments_have_the_rows_of_the_table(steps in steps()) {
+        let (mut table, mut versions) = (Table::new(Layout::new(1, None)), (1..).map(Version));
+        let mut base = table.clone();
+        let mut segments = std::collections::VecDeque::<(SegmentId, CheckpointSlice)>::new();
+        for (now, (step, first, count, n)) in (1..).map(Timestamp).zip(steps) {
+            let keys = (first..first + count).step_by(n).map(u16::to_be_bytes);
+            match step {
+                Step::Put { len, ttl } => for (key, version) in keys.zip(&mut versions) {
+                    let expires = ttl.map(|ttl| Timestamp(now.0 + ttl));
+                    table.put(RowRef { key: &key, version, expires, value: &vec![0; len.min(700)] });
+                },
+                Step::Delete => keys.for_each(|key| _ = table.delete(&key)),
+                Step::Expire { limit } => _ = table.expire(now, DeletionDelays::NONE, limit, |_, _| true, None::<fn(RowRef)>),
+                Step::Save { .. } | Step::MarkAllDirty => {}
+            }
+            let dropped = Vec::from_iter(segments.drain(..segments.len().saturating_sub(n)).map(|it| it.0));
+            table.promote(&dropped, |change| {
+                base.load(change, None);
+                true
+            });
+            let (id, mut slice) = (SegmentId(now.0), CheckpointSlice::default());
+            table.save(Some(id), |change| slice.push(&Item::of_table(TableId(0), change)) > 0);
+            segments.push_back((id, slice));
+
+            let mut loaded = base.clone();
+            for (id, slice) in &segments {
+                let bytes = slice.blocks.concat();
+                let mut items = Reader(&bytes);
+                while let Some(item) = items.read() {
+                    let change = match item {
+                        Item::Row(_, row) => TableDelta::Row(row),
+                        Item::Tombstone(_, key) => TableDelta::Tombstone(key),
+                        Item::Expired(_, last) => TableDelta::Expired(last),
+                        other => panic!("{other:?} is not a table's"),
+                    };
+                    loaded.load(change, Some(*id));
+                }
+            }
+            prop_assert!(rows(&loaded) == rows(&table));
+        }
+    }
 }
