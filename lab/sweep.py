@@ -69,7 +69,7 @@ for config in sys.argv[2:]:
     print(label, "|", n("updates_per_s"), "p", n("p50_ms"), n("p99_ms"), "c", n("consumer_p99_ms"), "late", n("lateness_p99_ms"), "us", n("server_cpu_us_per_update"), n("generator_cpu_us_per_update"),
           "B", n("device_bytes_per_update"), "st", round(steal() - stolen), *([] if r["verified"] else ["UNVERIFIED"]), *([f"failed {r['failed']}"] if r["failed"] else []), flush=True)
     if "d" in words:
-        print("   s:gap,MB,discard,kflush,kwrites,us", " ".join(f"{t}:{s[0]:.0f},{s[1]:.0f},{s[2]:.0f},{s[4]/1e3:.0f},{s[5]/1e3:.0f},{s[6]*1e3/max(s[5],1):.0f}" for t, s in sorted(seconds.items()) if t > 20 and (s[0] > 15 or t % 8 == 0))[:900])
+        print("   s:gap,MB,discard,kflush,kwrites,us", " ".join(f"{t}:{s[0]:.0f},{s[1]:.0f},{s[2]:.0f},{s[4]/1e3:.0f},{s[5]/1e3:.0f},{s[6]*1e3/max(s[5],1):.0f}" for t, s in sorted(seconds.items()) if t > 20 and (s[0] > 15 or t % 16 == 0))[:600])
         print("  ", {k: v for k, v in r.items() if "bytes" in k and isinstance(v, dict)})
     if "t" in words and len(samples) > 9 and r.get("updates_per_s"):
         total = lambda s: sum(v[1] + v[2] for v in s[1].values())
