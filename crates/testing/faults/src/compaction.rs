@@ -249,11 +249,12 @@ fn check_kept(oldest: Offset, due: &Log) -> Result<()> {
     Ok(())
 }
 
-/// Each key's latest event, unless that is a tombstone.
+/// Each key's latest event, unless that is a tombstone. The log's last event stays even if it is one.
 fn live_events(log: &Log) -> Log {
-    let mut seen = BTreeSet::new();
-    let live =
-        log.iter().rev().filter(|(_, event)| seen.insert(&event.key) && event.value.is_some());
+    let (mut seen, last) = (BTreeSet::new(), log.keys().next_back());
+    let live = log.iter().rev().filter(|&(offset, event)| {
+        seen.insert(&event.key) && (event.value.is_some() || Some(offset) == last)
+    });
     live.map(|(&offset, event)| (offset, event.clone())).collect()
 }
 
