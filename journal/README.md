@@ -75,6 +75,7 @@ Read these five first:
 | [cluster-time](cluster-time.md) | What if most clocks jump? | Cluster time runs with the monotonic clocks. | Stands. `one-rule-for-time` replaces its rules for stops and pauses. |
 | [one-rule-for-time](one-rule-for-time.md) | How do stops and pauses count, with no operator and no round trip? | A lifetime ages only by measured time, and a key also by a stop that synchronised clocks show. | Stands. `no-time-no-service` ends its serving in doubt, and its tie-break. |
 | [no-time-no-service](no-time-no-service.md) | What does a node do that does not know the time? | It serves nothing, until NTP, a peer or an operator tells it. | Stands. |
+| [no-tie-is-won-alone](no-tie-is-won-alone.md) | May a node decide a tie of the clocks for itself? | It may give way, and otherwise waits for the other side. | Stands. |
 | [assumptions](assumptions.md) | Which assumptions could Kore do without? | None of the six that stay. The rest are known issues. | Stands. |
 | [delayed-deletions](delayed-deletions.md) | How can a key keep its expiry through a reboot, and never end early? | Its deletion is delayed, by a range of versions. | Stands. |
 | [event-ages](event-ages.md) | How old is an event, if its date may be wrong? | Its log maps dates to measured time, in the replicated state. | Stands. |

@@ -23,7 +23,7 @@ No new log has a `TimeDoubt`. Old logs replay theirs, and the first leap of this
 The price: if all machines but one boot with clocks that are far behind, they wait for NTP, where writes used to go on. Wall clocks that jump on running machines stop nothing.
 
 **A tie** goes to the slower clock up to 100 ms. Each node adds up how far ties have set it back, less 1 ms a second for drift, and stops at 100 ms, since a clock that is paused in small steps would win every time.
-A wider tie is decided by a third node, by a majority of synchronised wall clocks that agrees with one side, by a freshly booted node's own wall clock, or by an operator. The operator's node falls back to the slower time, and treats the rest as a pause of all machines, so no key ends early whichever side was right.
+A wider tie is decided by a third node, by a majority of synchronised wall clocks that [makes one side give way](no-tie-is-won-alone.md), by a freshly booted node's own wall clock, or by an operator. The operator's node falls back to the slower time, and treats the rest as a pause of all machines, so no key ends early whichever side was right.
 
 **A stamp.** A follower whose time is over 100 ms behind the leader's does not count until heartbeats have been exchanged, as was already so for one that is ahead. The stamp's earlier bound is at most 100 ms past the quorum's last answer.
 An entry that dates a batch waits for one more round if that leaves its bounds over a second apart. Without it, a leader that was frozen just after its check dated an event 8 s before its commit. Only that entry waits: holding every entry delayed Prepares that need no check.

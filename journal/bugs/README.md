@@ -688,9 +688,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-4100-fast-clock-wins-a-tie](bug-4100-fast-clock-wins-a-tie.md) | One fast clock ends keys early while another node is down. | A wide tie stops service, and a narrow one goes to the slower clock. | Fixed. |
 | [bug-6200-recovery-waits-for-the-time](bug-6200-recovery-waits-for-the-time.md) | With no NTP, `recover` timed out after a power cut, and did not name the clocks. | It says what it waits for. | Fixed. |
 | [bug-6201-idle-time-counts-as-a-pause](bug-6201-idle-time-counts-as-a-pause.md) | After a reboot and `--after-pause`, keys were in doubt for their log's idle time too. | The time before the stop counts as measured. | Fixed. |
-| [bug-7201-stopped-peer-hides-a-pause](bug-7201-stopped-peer-hides-a-pause.md) | A woken node kept its stale time, if a peer had stopped just before the pause. | It learns no lead of the wall clocks from readings older than a later clock. | Fixed. |
-| [bug-7501-short-pause-taken-for-a-lead](bug-7501-short-pause-taken-for-a-lead.md) | A short pause that ended in a cut put cluster time ahead. | A woken node takes at most 100 ms for a lead of its wall clock. | Fixed. |
-| [bug-7502-time-ahead-after-repeated-accepts](bug-7502-time-ahead-after-repeated-accepts.md) | One simulated run's time was half a second ahead, after the clocks were accepted four times. | None. | Open. |
+| [bug-7201-stopped-peer-hides-a-pause](bug-7201-stopped-peer-hides-a-pause.md) | A woken node kept its stale time, if a peer had stopped just before the pause. | A tie goes by the lead that a majority had agreed with. | Fixed. |
+| [bug-7501-short-pause-taken-for-a-lead](bug-7501-short-pause-taken-for-a-lead.md) | A short pause that ended in a cut put cluster time ahead. | The same, and no node serves until one side has given way. | Fixed. |
+| [bug-7502-time-ahead-after-repeated-accepts](bug-7502-time-ahead-after-repeated-accepts.md) | Accepting the clocks on a bad network put the time half a second ahead. | No node's time counts past the one by which the date was set. | Fixed. |
 | [bug-2150-scrape-passes-the-memory-limit](bug-2150-scrape-passes-the-memory-limit.md) | Measuring the lag of wide groups took a node past its memory limit. | Offsets are read in pages, for a few groups at a time. | Fixed. |
 | [bug-2151-groups-with-no-lag-metric](bug-2151-groups-with-no-lag-metric.md) | A node with many groups left the same ones out of every scrape. | Groups take turns. | Fixed. |
 | [bug-2152-wide-group-passes-the-memory-limit](bug-2152-wide-group-passes-the-memory-limit.md) | One request to a wide group can take a node past its memory limit. | None. | Open. |

@@ -1,7 +1,12 @@
-# Cluster time was half a second ahead after the clocks were accepted four times
+# Accepting the clocks on a bad network put cluster time ahead
 
-**Open, and not yet scripted. It is not known whether the product or the oracle is wrong.**
+**While news of an accept spreads, no node's earlier bound is past that of the time by which the date was set, unless the gap is over a second.**
 
-- **Found by** `cargo xtask sim --seed 750176 --mixed`, at the commit that added this entry. It also failed before the fixes of [bug-7201](bug-7201-stopped-peer-hides-a-pause.md) and [bug-7501](bug-7501-short-pause-taken-for-a-lead.md).
-- **How it showed.** All six machines lost power, and returned over four seconds amid cuts and full disks. The operator accepted the clocks four times in 2.8 s, at three nodes. Under a second later, one node called a time past 495 ms before it had come. No machine was paused.
-- **Where to look.** Two nodes may each have accepted the clocks in the same epoch, so that one's elapsed time was joined with the other's leaps. That is a guess.
+- **Found by** the simulator: `--mixed` seed 750176. The oracle was right.
+- **How it showed.** All six machines lost power, and returned amid cuts and slow heartbeats. The operator accepted the clocks four times. Then one node called a time past 495 ms before it had come.
+- **Cause.** The last node had just copied its time from a slow heartbeat, and knew it only as 154 to 669 ms behind the wall clocks. It set the date forward by the earlier bound, 665 ms. Its peers were 172 ms behind, and each added that step to its own time.
+- **Wrong guesses.** Two accepts in one epoch were not the cause. Setting the date by the later bound left the seed 145 ms ahead, at a node that had believed the stop for itself.
+- **Fix.** The rule above. It only widens the bounds, which the wall clocks and the next votes narrow.
+- **Cost.** An accept can set the elapsed time back by as much as the nodes differed, and keys then live that much longer.
+- **What is left.** A node that is over a second later than the accepting one, or that learns of the accept from a log before any heartbeat, still adds the step to its own time until it is outvoted. That is argued, and was not seen.
+- **Tests.** `accepting_the_clocks_by_wide_bounds_puts_no_peer_ahead_of_them` and `accepting_the_clocks_puts_no_peer_with_a_later_time_ahead_of_them`.

@@ -53,8 +53,6 @@ pub struct ClusterClock {
     companions: Companions,
     rival: RivalMajority,
     ties: Ties,
-    /// Since when we have outvoted a later clock.
-    outvoting_since: Option<Instant>,
     /// Whether the time rests on one machine that may have been paused while the others were off.
     may_lag: bool,
     /// When the clocks were first compared.
@@ -200,11 +198,11 @@ impl ClusterClock {
         let has_just_woken = !are_fresh && self.woke == self.steady_since && !self.may_lag;
         self.may_lag =
             ours.source >= Source::Copy && !has_just_woken && may_lack_a_stop(&ours, heard);
-        let is_agreed = note_agreement(&mut ours, heard, self.leapt, &mut self.companions);
+        let agreed = note_agreement(&mut ours, heard, self.leapt, &mut self.companions);
         // Our wall clock was not paused with the peer that we copied.
         let is_borne_out =
             ours.source == Source::Copy && heard.own_wall().distance(ours.date()) <= GAP_MIN;
-        if ours.source != Source::Floor && (is_agreed && !self.may_lag || is_borne_out) {
+        if ours.source != Source::Floor && (agreed.is_some() && !self.may_lag || is_borne_out) {
             (ours.source, self.may_lag) = (Source::Own, false);
         }
         if are_fresh && ours.source == Source::Own {
@@ -213,14 +211,9 @@ impl ClusterClock {
         if ours.agreed > before.agreed {
             self.rival.overrule(&mut ours);
         }
-        // A later clock may show our pause. The last reading of a peer that stopped before it lacks the pause too.
-        let is_later = |it: Estimate| it.elapsed.earliest - ours.elapsed.latest > LEAP_MIN;
-        self.outvoting_since =
-            self.outvoting_since.or(Some(now)).filter(|_| heard.times().any(is_later));
-        let is_contested = self.outvoting_since.is_some_and(|since| heard.since() < since);
-        if ours.source != Source::Floor {
-            self.follow_walls(&mut ours, heard, are_fresh && !is_tied && !is_contested);
-        }
+        let is_measured = ours.source != Source::Floor
+            && self.follow_walls(&mut ours, heard, are_fresh && !is_tied);
+        self.ties.note_lead(is_measured.then_some(&ours), agreed, now);
         if ours.leaps.total_ms() != before.leaps.total_ms() {
             ours.leaps.until = ours.leaps.until.max(ours.date().earliest.at(now));
         }
@@ -261,7 +254,8 @@ impl ClusterClock {
     }
 
     /// Keeps a known time near the wall clocks, and notes what they would show of a later stop.
-    fn follow_walls(&mut self, ours: &mut Estimate, heard: &Heard, are_fresh: bool) {
+    /// Returns whether a majority of them has shown the lead.
+    fn follow_walls(&mut self, ours: &mut Estimate, heard: &Heard, are_fresh: bool) -> bool {
         let (now, date, walls) = (heard.now, ours.date(), heard.walls());
         // Wide bounds may reach the wall clocks though the time lacks a pause. Narrowed to those, it
         // would gain the pause with no leap. So the lead stands as far as the readings allow.
@@ -286,10 +280,7 @@ impl ClusterClock {
             // Machines may stop one by one, or just after one has copied the time of a woken peer. Our own
             // wall clock must then show that the time has fallen no further behind.
             let ahead = heard.own_wall().ahead_of(date.shift(millis(ours.lead)));
-            // Just after a pause, more would be the rest of that pause, and would decide a tie for our stale time.
-            let most = if are_fresh { GAP_MIN } else { LEAP_MIN };
-            ours.was_synchronised &=
-                heard.wall.1 && (-millis(GAP_MIN)..=millis(most)).contains(&ahead);
+            ours.was_synchronised &= heard.wall.1 && ahead.abs() <= millis(GAP_MIN);
             ours.lead += if ours.was_synchronised { span(ahead) } else { Duration::ZERO };
         }
         let is_led = is_vote_sound && synchronised.is_some() && ours.lead >= STEP_MIN;
@@ -297,6 +288,7 @@ impl ClusterClock {
         if self.led_since.take_if(|since| now - *since >= STEP_WAIT).is_some() {
             ours.leaps.set_ms += millis(std::mem::take(&mut ours.lead));
         }
+        is_vote_sound && walls.is_some()
     }
 
     /// Sets cluster time to the wall clocks, however far that is, for an operator who asked at
@@ -456,6 +448,10 @@ fn vote(before: Estimate, heard: &Heard, ties: &mut Ties) -> Estimate {
         (None, _) => before,
     };
     ours.leaps = leaps;
+    // The accepted date was set by that time, so a later one would pass the wall clocks. A wider gap is a pause.
+    if let Some(accepted) = accepted.filter(|it| ours.elapsed.earliest - it.latest <= GAP_MIN) {
+        ours.elapsed.earliest = ours.elapsed.earliest.min(accepted.earliest);
+    }
     // A majority has confirmed lifetimes by our old time. They began by a time that was behind, unless
     // a clock that overrules it was part of that majority.
     let was_in_majority = |it: &Estimate| it.agreed + AGREEMENT_SPREAD >= before.agreed;
@@ -503,7 +499,7 @@ fn believe_stop(ours: &mut Estimate, heard: &Heard) {
     (ours.elapsed, ours.source) = (time.later(ours.elapsed), Source::Own);
 }
 
-/// Notes how lately a majority has had our time, and returns whether one has. Copies and floors count
+/// Notes how lately a majority has had our time, and returns when that was. Copies and floors count
 /// only if every voter has it, because one that is silent may have run through a pause or a stop of
 /// the rest. A heartbeat from before we `leapt` may have been sent in the middle of our pause.
 fn note_agreement(
@@ -511,7 +507,7 @@ fn note_agreement(
     heard: &Heard,
     leapt: Instant,
     companions: &mut Companions,
-) -> bool {
+) -> Option<Instant> {
     let agrees = |it: Estimate| it.elapsed.distance(ours.elapsed) <= PAUSE_MIN;
     let agreeing = heard.peers.iter().filter(|it| it.after >= leapt && it.time.is_some_and(agrees));
     let last_agreed = |count: usize, source| {
@@ -525,7 +521,7 @@ fn note_agreement(
     let at = last_agreed(heard.majority(), Source::Own).max(last_agreed(voters, Source::Guess));
     ours.agreed = ours.agreed.max(at.map(|at| ours.elapsed.earliest.at(at)).unwrap_or_default());
     companions.note(ours, agreeing, heard);
-    at.is_some()
+    at
 }
 
 #[cfg(test)]
@@ -550,6 +546,30 @@ mod tests {
             report.read(now, Duration::ZERO, now)
         });
         Heard { now, wall: (wall, true), peers: peers.collect(), voters: 3, nodes: 3 }
+    }
+
+    /// A slow heartbeat has left our bounds wide, and a peer's time is at the later one.
+    #[test]
+    fn accepting_the_clocks_by_wide_bounds_puts_no_peer_ahead_of_them() {
+        let (theirs, wall) = (time(START, Source::Own), START + GAP_MIN);
+        let elapsed =
+            ClockBounds { earliest: theirs.elapsed.earliest.shift(-500), ..theirs.elapsed };
+        let knowing = |ours| ClusterClock { ours: Some(ours), ..ClusterClock::default() };
+        let (mut clock, heard) = (knowing(Estimate { elapsed, ..theirs }), hear(wall, &[None]));
+        assert_eq!(clock.accept(Some(heard.clone()), false, heard.now, heard.now), Some(true));
+        let told = knowing(theirs).update(&hear(wall, &[clock.ours, Some(theirs)]), || true);
+        assert_eq!(told.unwrap().at(heard.now).earliest, wall);
+    }
+
+    /// The peer has believed a stop for itself, and found it a little longer.
+    #[test]
+    fn accepting_the_clocks_puts_no_peer_with_a_later_time_ahead_of_them() {
+        let (wall, later) = (START + GAP_MIN, time(START + 2 * LEAP_MIN, Source::Own));
+        let knowing = |ours| ClusterClock { ours: Some(ours), ..ClusterClock::default() };
+        let (mut clock, heard) = (knowing(time(START, Source::Own)), hear(wall, &[None]));
+        assert_eq!(clock.accept(Some(heard.clone()), false, heard.now, heard.now), Some(true));
+        let told = knowing(later).update(&hear(wall, &[clock.ours, Some(later)]), || true);
+        assert_eq!(told.unwrap().at(heard.now).earliest, wall);
     }
 
     #[test]
@@ -581,6 +601,34 @@ mod tests {
         assert_eq!(wake(Duration::from_millis(100), &before.peers[1..]), PAUSE);
         assert_eq!(wake(Duration::from_secs(2), &before.peers[1..]), PAUSE);
         assert!(wake(Duration::from_secs(3), &[]) <= SLACK);
+    }
+
+    /// The other running node's report, which it made at `made` after `after`, and which we read at `now`.
+    fn running(made: Timestamp, after: Instant, now: Instant) -> PeerClock {
+        let time = Some(time(made, Source::Own).map(|it| it.at(Instant::default())));
+        ClockReport { wall: made, is_synchronised: true, time, woke: Timestamp(0), boot: 1 }.read(
+            after,
+            now - after,
+            now,
+        )
+    }
+
+    /// Its last heartbeat before a cut has waited in our socket since the middle of our pause.
+    #[test]
+    fn the_rest_of_a_short_pause_is_not_taken_for_a_lead() {
+        let (mut clock, known) = (ClusterClock::new(None), Some(time(START, Source::Own)));
+        let before = hear(START, &[known, known]);
+        let (began, half, tick) = (before.now, GAP_MIN * 2 / 5, LEAP_MIN);
+        let mut lag = |since: Duration, pause: Duration, peer: Option<PeerClock>| {
+            let (now, wall) = (began + since, START + pause + since);
+            let peers = vec![peer.unwrap_or(running(wall, now, now))];
+            let time = clock.update(&Heard { now, wall: (wall, true), peers, ..before }, || true);
+            time.filter(|it| !it.is_in_doubt()).map(|it| wall - it.at(now).latest)
+        };
+        (0..40).for_each(|nth| _ = lag(nth * tick, Duration::ZERO, None));
+        let stale = running(START + 40 * tick + half, began + 39 * tick, began + 40 * tick);
+        lag(40 * tick, 2 * half, Some(stale));
+        assert!(lag(41 * tick, 2 * half, None).is_some_and(|it| it <= SLACK));
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! To two nodes, "A has gained" reads the same as "B was paused". The later time would end lifetimes
 //! early, and the earlier would show expired keys. So a wide tie leaves the time in doubt, until another
-//! node, NTP or an operator decides it. See `journal/no-time-no-service.md`.
+//! node, NTP or an operator decides it. The wall clocks can tell a node to give way, but never that it has
+//! won: the other side may read them otherwise. See `journal/no-time-no-service.md`.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use kore_model::Instant;
 
 use crate::bounds::ClockBounds;
 use crate::heartbeat::{Estimate, Source};
-use crate::{GAP_MIN, Heard, LEAP_MIN, SLACK, millis};
+use crate::{GAP_MIN, Heard, LEAP_MIN, PAUSE_MIN, SLACK, millis};
 
 /// Sound monotonic clocks drift apart by less than one part in this many.
 const DRIFT_RATIO: u32 = 1000;
@@ -22,17 +23,50 @@ pub(crate) struct Middle {
     pub faster: ClockBounds,
 }
 
-/// What one node has given up in narrow ties, which go to the slower clock.
+/// How far the wall clocks are ahead of an elapsed time. A leap to them does not change it.
+#[derive(Clone, Copy, Debug)]
+struct WallOffset {
+    epoch: u64,
+    ms: i64,
+}
+
+impl WallOffset {
+    fn of(ours: &Estimate) -> Self {
+        Self { epoch: ours.leaps.epoch, ms: millis(ours.lead) + ours.leaps.set_ms }
+    }
+
+    fn is_near(self, other: Self) -> bool {
+        self.epoch == other.epoch && (self.ms - other.ms).abs() <= millis(PAUSE_MIN)
+    }
+}
+
+/// What one node has given up in narrow ties, which go to the slower clock, and how it judges wide ones.
 #[derive(Debug, Default)]
 pub(crate) struct Ties {
     /// How far they have set us back, beyond drift. A clock that is paused often and briefly wins each.
     set_back: Duration,
     decided: Instant,
-    /// The slower time, while a tie is undecided.
+    /// The slower time, until one side of a tie has given way.
     pub undecided: Option<ClockBounds>,
+    /// The offset that we measure, and since when. It may be our own pause or jump.
+    measured: Option<(WallOffset, Instant)>,
+    /// The last after which a majority still had our time, or else the first of its epoch.
+    confirmed: Option<WallOffset>,
 }
 
 impl Ties {
+    /// `ours` is given if its lead has just been measured. A majority has had our time since `agreed`.
+    pub fn note_lead(&mut self, ours: Option<&Estimate>, agreed: Option<Instant>, now: Instant) {
+        self.measured = ours
+            .map(WallOffset::of)
+            .map(|new| self.measured.filter(|(old, _)| old.is_near(new)).unwrap_or((new, now)));
+        if let Some((offset, since)) = self.measured
+            && (Some(since) < agreed || self.confirmed.is_none_or(|it| it.epoch != offset.epoch))
+        {
+            self.confirmed = Some(offset);
+        }
+    }
+
     /// The time that wins, if one does. `accepted` is that of a node at which an operator has accepted the
     /// clocks, if some voter has yet to hear of that.
     pub fn decide(
@@ -53,7 +87,8 @@ impl Ties {
             // A machine that has booted since is on neither side, so its wall clock is a third clock.
             let own_wall = (ours.source < Source::Own).then(|| heard.own_wall());
             let walls = heard.agreed_walls(true).or(own_wall);
-            let time = walls.map(|it| it.shift(-millis(ours.lead) - ours.leaps.set_ms));
+            let offset = self.confirmed.filter(|it| it.epoch == ours.leaps.epoch);
+            let time = walls.map(|it| it.shift(-offset.unwrap_or(WallOffset::of(ours)).ms));
             let is_shown = |side| time.is_some_and(|it| it.distance(side) < GAP_MIN.min(gap / 2));
             accepted.or(match (is_shown(slower), is_shown(faster)) {
                 (true, false) => Some(slower),
@@ -61,7 +96,9 @@ impl Ties {
                 _ => None,
             })
         };
-        self.undecided = winner.is_none().then_some(slower);
+        let is_ours = |side| ours.source >= Source::Copy && ours.elapsed.distance(side) < gap / 2;
+        let awaits_the_loser = gap > LEAP_MIN && accepted.is_none() && winner.is_some_and(is_ours);
+        self.undecided = (winner.is_none() || awaits_the_loser).then_some(slower);
         winner
     }
 }

@@ -14,11 +14,20 @@ pub const CALM: Duration = Duration::from_secs(6);
 pub enum Faults {
     /// Any faults of one machine, lies included, and then calm.
     OfAMinority,
+    /// One machine stops, perhaps with a lying clock. Another is paused, and may be cut off meanwhile.
+    Ties,
     /// All machines lose power, with right clocks.
     Stops,
     /// Any faults of any machines, whose kernels admit it when their clocks are wrong.
     Any,
     AnyWithLies,
+}
+
+impl Faults {
+    /// Whether no key may be shown late, and NTP must end every doubt.
+    pub fn are_survived_exactly(self) -> bool {
+        !matches!(self, Self::Any | Self::AnyWithLies)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +49,32 @@ impl World {
                 let ntp = std::mem::replace(&mut self.machines[victim].ntp, Ntp::Lying);
                 (0..3).try_for_each(|_| self.strike(&[victim]))?;
                 self.machines[victim].ntp = ntp;
+            }
+            Faults::Ties => {
+                let stopped = (victim + 1) % 3;
+                let ntp = std::mem::replace(&mut self.machines[stopped].ntp, Ntp::Lying);
+                let error_ms = self.rng.random_range(-15_000..15_000);
+                let may_strike = [
+                    (Fault::Jump(error_ms), stopped, 0.5, 1000),
+                    (Fault::Set(Power::Off), stopped, 1.0, 6000),
+                    (Fault::Set(Power::Paused), victim, 1.0, 9000),
+                    (Fault::Isolate, victim, 0.7, 9000),
+                    (Fault::Wake, victim, 1.0, 600),
+                    (Fault::Jump(0), victim, 1.0, 1000),
+                ];
+                for (fault, machine, chance, most_ms) in may_strike {
+                    if self.rng.random_bool(chance) {
+                        self.apply(fault, machine);
+                        self.run_a_while(most_ms)?;
+                    }
+                }
+                self.apply(Fault::Heal, victim);
+                self.run_for(CALM)?;
+                self.require_service()?;
+                if ntp == Ntp::Absent {
+                    self.excuse_a_short_pause();
+                }
+                self.machines[stopped].ntp = ntp;
             }
             Faults::Stops => {
                 for fault in [Fault::Set(Power::Off), Fault::Heal] {
@@ -103,6 +138,7 @@ impl World {
                 machine.start();
             }
         }
+        self.apart_since = self.now;
         self.note(format!("{index} {fault:?}"));
     }
 

@@ -9,6 +9,7 @@ use kore_time::{
 
 const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+const ECHO_AGE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Power {
@@ -45,6 +46,8 @@ pub struct Machine {
     saved: Option<SavedClock>,
     is_founder: bool,
     peers: [Option<(Instant, PeerClock)>; 3],
+    /// Each peer's last heartbeat that has reached the socket of the paused machine.
+    unread: [Option<ClockReport>; 3],
 }
 
 impl Machine {
@@ -63,6 +66,7 @@ impl Machine {
             saved: None,
             is_founder: true,
             peers: [None; 3],
+            unread: [None; 3],
         }
     }
 
@@ -96,6 +100,12 @@ impl Machine {
             self.clock = self.saved.map_or_else(|| ClusterClock::new(uptime), restore);
             (self.time, self.checkers, self.peers) = (None, Checkers::new(now), [None; 3]);
         }
+        // They answer heartbeats that we sent before the pause.
+        let (now, sent) = (self.instant(), Instant(0) + (self.uptime - ECHO_AGE));
+        for (peer, unread) in self.peers.iter_mut().zip(std::mem::take(&mut self.unread)) {
+            let unread = unread.filter(|_| self.power == Power::Paused);
+            *peer = unread.map(|it| (now, it.read(sent, ECHO_AGE, now))).or(*peer);
+        }
         self.power = Power::Running;
     }
 
@@ -111,7 +121,11 @@ impl Machine {
 
     pub fn hear(&mut self, from: usize, report: ClockReport) {
         let now = self.instant();
-        self.peers[from] = Some((now, report.read(now, Duration::ZERO, now)));
+        match self.power {
+            Power::Running => self.peers[from] = Some((now, report.read(now, Duration::ZERO, now))),
+            Power::Paused => self.unread[from] = Some(report),
+            Power::Idle | Power::Off => {}
+        }
     }
 
     fn heard(&self, now: Duration) -> Option<Heard> {
@@ -136,6 +150,12 @@ impl Machine {
 
     pub fn knows_time(&self) -> bool {
         self.time.is_some_and(|it| !it.is_in_doubt())
+    }
+
+    /// The time by which it serves, if it does.
+    pub fn date(&self) -> Option<Timestamp> {
+        let time = self.time.filter(|_| self.power == Power::Running && self.knows_time())?;
+        Some(time.at(self.instant()).earliest)
     }
 
     /// An operator has checked the wall clocks.

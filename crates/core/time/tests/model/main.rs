@@ -33,6 +33,11 @@ fn with_one_faulty_machine_at_a_time_no_lifetime_ends_early_or_late() {
 }
 
 #[test]
+fn with_one_machine_down_ntp_finds_any_pause_of_another() {
+    assert_holds(Faults::Ties);
+}
+
+#[test]
 fn through_stops_of_all_machines_no_lifetime_ends_early_and_no_key_is_shown_late() {
     assert_holds(Faults::Stops);
 }
@@ -51,7 +56,6 @@ fn no_request_id_ends_early_even_if_every_kernel_lies() {
 fn the_model_catches_each_planted_bug() {
     for (bug, faults, promise) in [
         (Bug::StampsUnchecked, Faults::OfAMinority, "a key was shown late"),
-        (Bug::ConfirmsAtOnce, Faults::Any, "ended early"),
         (Bug::LeapsMoveNothing, Faults::Stops, "an ID ended early"),
         (Bug::IdsAgeLikeKeys, Faults::Stops, "an ID ended early"),
         (Bug::ShowsDoubtfulKeys, Faults::Stops, "a key was shown late"),

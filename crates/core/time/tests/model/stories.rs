@@ -5,11 +5,11 @@ use std::time::Duration;
 use kore_model::{Instant, Timestamp};
 use kore_time::{ClusterClock, Heard, LoggedTime, TimeBasis};
 
-use crate::faults::Fault::{self, Heal, Isolate, Jump, Set, Wake};
+use crate::faults::Fault::{self, Heal, Isolate, Jump, LoseDisk, Set, Wake};
 use crate::faults::Faults;
-use crate::machine::Power::{Off, Paused};
+use crate::machine::Power::{Idle, Off, Paused};
 use crate::machine::{Machine, Ntp};
-use crate::world::World;
+use crate::world::{Bug, World};
 
 fn play(faults: Faults, story: &[(Fault, &[usize], u64)]) {
     (0..60).for_each(|seed| World::new(seed, None).play(faults, story).unwrap());
@@ -120,6 +120,34 @@ fn a_second_stop_is_seen_though_the_node_with_the_highest_floor_missed_it() {
             (Heal, &[2], 5000),
         ],
     );
+}
+
+/// Each side has a lead that a majority has agreed with, and by which the wall clocks show its own time.
+#[test]
+fn two_nodes_that_would_each_win_their_tie_do_not_serve_by_two_times() {
+    play(
+        Faults::Any,
+        &[
+            (Isolate, &[0], 0),
+            (Set(Paused), &[1, 2], 2000),
+            (Heal, &[1, 2], 4000),
+            (Set(Off), &[1], 4000),
+            (Heal, &[0], 8000),
+        ],
+    );
+}
+
+#[test]
+fn a_paused_time_and_its_copy_confirm_nothing_and_the_model_catches_it_if_they_do() {
+    let story: [(_, &[_], _); 4] = [
+        (Set(Idle), &[2], 0),
+        (Set(Paused), &[1], 9000),
+        (LoseDisk, &[0], 0),
+        (Heal, &[0, 1], 6000),
+    ];
+    play(Faults::Any, &story);
+    let planted = |seed| World::new(seed, Some(Bug::ConfirmsAtOnce)).play(Faults::Any, &story);
+    assert!((0..60).any(|seed| planted(seed).is_err_and(|why| why.contains("ended early"))));
 }
 
 fn at(uptime_ms: u64) -> Instant {

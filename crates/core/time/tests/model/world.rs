@@ -18,6 +18,8 @@ const LIFETIME_MAX_MS: u64 = 20_000;
 const ERROR_MAX: Duration = Duration::from_millis(200);
 /// A shorter doubt is no reason to wait, so each leap can make a key this much later.
 const DOUBT_MIN: Duration = Duration::from_secs(1);
+/// By then old readings have expired, and no node still waits for a silent one.
+const HEARD: Duration = Duration::from_secs(5);
 
 pub type Verdict = Result<(), String>;
 
@@ -57,9 +59,11 @@ pub struct World {
     pub rng: ChaCha8Rng,
     pub machines: [Machine; 3],
     pub entries: u64,
+    /// When the nodes last served by one time, or a fault began or ended.
+    pub apart_since: Duration,
     bug: Option<Bug>,
     faults: Faults,
-    now: Duration,
+    pub now: Duration,
     /// The time during which some machine's clocks have run.
     measured: Duration,
     story: Vec<String>,
@@ -84,6 +88,7 @@ impl World {
         Self {
             machines: [1000, 2000, 3000].map(|boot| Machine::new(ntp, boot)),
             entries: 0,
+            apart_since: Duration::ZERO,
             bug,
             faults: Faults::Any,
             now: Duration::ZERO,
@@ -113,7 +118,7 @@ impl World {
 
     pub fn run(mut self, faults: Faults) -> Verdict {
         self.begin(faults)?;
-        let count = if matches!(faults, Faults::OfAMinority | Faults::Stops) { 3 } else { 14 };
+        let count = if faults.are_survived_exactly() { 3 } else { 14 };
         (0..count).try_for_each(|_| self.inflict(faults))?;
         self.finish()
     }
@@ -130,10 +135,10 @@ impl World {
 
     fn finish(mut self) -> Verdict {
         self.heal()?;
-        let is_exact = matches!(self.faults, Faults::OfAMinority | Faults::Stops);
-        let needs_nobody = is_exact && self.machines[0].ntp == Ntp::Honest;
-        let is_known = self.machines.iter().all(Machine::knows_time);
-        self.require(is_known || !needs_nobody, || "a doubt never ended".into())?;
+        let is_exact = self.faults.are_survived_exactly();
+        if is_exact {
+            self.require_service()?;
+        }
         self.end_a_doubt()?;
         self.load = 0;
         self.run_for(Duration::from_millis(LIFETIME_MAX_MS) + CALM)?;
@@ -174,14 +179,40 @@ impl World {
         for from in 0..3 {
             if self.machines[from].power == Power::Running && self.rng.random() {
                 let report = self.machines[from].heartbeat(self.now);
-                self.reached_by(from)
-                    .into_iter()
-                    .for_each(|to| self.machines[to].hear(from, report));
+                let is_cut = self.machines[from].is_isolated;
+                for (to, machine) in self.machines.iter_mut().enumerate() {
+                    if to != from && !is_cut && !machine.is_isolated {
+                        machine.hear(from, report);
+                    }
+                }
             }
         }
         let running = self.machines.iter_mut().filter(|it| it.power == Power::Running);
         running.for_each(|it| it.update(self.now));
-        Ok(())
+        self.compare_times()
+    }
+
+    /// Nodes that have heard each other for a while serve by one time, or else do not serve.
+    fn compare_times(&mut self) -> Verdict {
+        let dates = self.machines.iter().filter(|it| !it.is_isolated).filter_map(Machine::date);
+        let apart = dates.clone().max().zip(dates.min()).map_or(Duration::ZERO, |it| it.0 - it.1);
+        if apart <= ERROR_MAX {
+            self.apart_since = self.now;
+        }
+        self.require(self.now < self.apart_since + HEARD, || {
+            format!("nodes serve by times that are {apart:?} apart")
+        })
+    }
+
+    /// A machine that boots in a tie of under a second may copy the paused side's time.
+    pub fn excuse_a_short_pause(&mut self) {
+        self.lifetimes.iter_mut().for_each(|it| it.grace += DOUBT_MIN);
+    }
+
+    /// With honest NTP, the nodes that run need no operator.
+    pub fn require_service(&self) -> Verdict {
+        let waits = |it: &Machine| it.ntp == Ntp::Honest && it.is_reachable() && !it.knows_time();
+        self.require(!self.machines.iter().any(waits), || "a doubt never ended".into())
     }
 
     fn reached_by(&self, from: usize) -> Vec<usize> {
@@ -299,7 +330,7 @@ impl World {
         let late =
             shown.map(|it| asked.saturating_sub(it.due + it.grace)).max().unwrap_or_default();
         // A pause of a majority, or clocks that hide a stop, can make it late.
-        let is_excused = matches!(self.faults, Faults::Any | Faults::AnyWithLies);
+        let is_excused = !self.faults.are_survived_exactly();
         self.require(late <= ERROR_MAX || is_excused, || {
             format!("a key was shown late, by {late:?}")
         })
