@@ -276,6 +276,7 @@ fn two_replicas_damaged_in_different_places_repair_each_other() {
 fn one_segment() -> [Replica; 2] {
     [true, false].map(|is_open| {
         let config = EventStoreConfig { segment_bytes: 1 << 20, extent_bytes: 3000, ..TINY };
+        let config = EventStoreConfig { compresses: false, ..config };
         let disk = MemoryDisk::new();
         let store = EventStore::open(Arc::new(disk.clone()), config).unwrap();
         let replica = Replica { disk, store };
