@@ -1,7 +1,7 @@
 // A network in user space. Each host has a TUN device and a link with a limit on packets a second (in and
 // out together), a limit on bytes a second (each way), a delay, a loss rate and a power switch.
 // Settings and counters are in a shared file: 16 numbers of 64 bits for each host.
-// Host i is 10.77.0.(i + 1). The last host is the load. Port 7480 (metrics) is not limited.
+// Host i is 198.18.0.(i + 1). The last host is the load. Port 7480 (metrics) is not limited.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/if.h>
@@ -90,7 +90,7 @@ static void take(int from, unsigned *seed) {
     unsigned char bytes[65536];
     for (int length, n = 0; n < 512 && (length = read(hosts[from].fd, bytes, sizeof bytes)) > 0; n++) {
         int to = bytes[19] - 1;
-        if (length < 24 || bytes[0] != 0x45 || bytes[16] != 10 || bytes[17] != 77 || to < 0 || to >= count) continue;
+        if (length < 24 || bytes[0] != 0x45 || bytes[16] != 198 || bytes[17] != 18 || to < 0 || to >= count) continue;
         Link *link = links + from;
         if (link->down || (link->loss_ppm && rand_r(seed) % 1000000 < (int)link->loss_ppm)) continue;
         int is_free = (bytes[20] << 8 | bytes[21]) == 7480 || (bytes[22] << 8 | bytes[23]) == 7480;

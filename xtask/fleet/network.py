@@ -16,7 +16,7 @@ WORDS = 16
 
 
 def ip(node: int) -> str:
-    return f"10.77.0.{node}"
+    return f"198.18.0.{node}"
 
 
 class Network:
@@ -45,7 +45,7 @@ class Network:
                 "link set lo up",
                 f"addr add {ip(number)}/24 dev {device}",
                 f"link set {device} mtu {settings.mtu} txqueuelen 20000 up",
-                f"route replace 10.77.0.0/24 dev {device} rto_min {200 * host.slow}ms",
+                f"route replace 198.18.0.0/24 dev {device} rto_min {200 * host.slow}ms",
             ):
                 run(*self.inside(number), "ip", *command.split())
 
