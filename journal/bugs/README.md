@@ -725,3 +725,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-6150-two-locations-both-promoted](bug-6150-two-locations-both-promoted.md) | The standbys of two locations are both promoted. | Only the first location in the map needs no operator's word. | Fixed. |
 | [bug-6151-forget-cannot-be-repeated](bug-6151-forget-cannot-be-repeated.md) | A refused `standby forget` cannot be repeated. | The location keeps every lease's ID. | Fixed. |
 | [bug-6152-standby-exits-in-an-outage](bug-6152-standby-exits-in-an-outage.md) | A standby exits in an outage of the store. | It renews until the store is back. | Fixed. |
+| [bug-8001-late-record-in-a-new-topic](bug-8001-late-record-in-a-new-topic.md) | A late record batch was published again in a topic that was made again. | A transaction with both topics aborts, if its records in one may be late. | Fixed. |

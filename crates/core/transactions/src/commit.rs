@@ -24,17 +24,18 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
     /// rows to be unchanged, and a later one `rereads` them.
     pub(crate) async fn commit(
         &self,
-        open: &Transaction,
+        whole: &Transaction,
         batch: TransactionBatch,
         rereads: bool,
     ) -> Result<CommitResult> {
-        let open = open.without_dropped_streams(self.host);
+        let open = whole.without_dropped_streams(self.host);
         self.host.authorize_commit(&open)?;
         if open.state == TransactionState::AbortOnly {
             return Ok(CommitResult::Impossible);
         }
         let staged = open.read_staged(self.host).await?;
         if staged.iter().any(|it| it.is_disputed() || it.may_have_expired(self.host))
+            || staged.iter().any(|it| it.may_be_all_late(whole))
             || open.may_have_lost_records(self.host).await?
         {
             return Ok(CommitResult::Impossible);

@@ -129,11 +129,8 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
         if !open.is_open() {
             return Err(TransactionError::WrongState);
         }
-        let has_namesake = |it: &&StagingTarget| {
-            open.partitions().any(|old| (old.partition, &old.stream) == (it.partition, &it.stream))
-        };
         let lacking = targets.iter().filter(|it| !open.partitions.contains_key(it));
-        let namesakes = Vec::from_iter(lacking.filter(has_namesake).cloned());
+        let namesakes = Vec::from_iter(lacking.filter(|it| open.has_namesake_of(it)).cloned());
         if namesakes.is_empty() {
             return Ok(open);
         }

@@ -14,7 +14,9 @@
 //!   late copy. It may abort at any time, so after that each connection must repeat one Produce.
 //! - Old sarama cannot repeat one. But it adds a partition only to send records there, and never uses a
 //!   connection again after giving up on it. So if it commits, and all of a partition's record batches
-//!   came through one connection, none of them was late.
+//!   came through one connection, none of them was late. That proves nothing if the transaction has two
+//!   streams of one name, since the live record batches may be in the other.
+//! - KafkaJS is held to one connection too, where a partition may have forgotten its sequence numbers.
 //! - An epoch's first transaction follows no other, so its requests are served at once.
 //!
 //! See `journal/late-kafka-requests.md`.

@@ -182,8 +182,10 @@ impl Transaction {
                 return Err(TransactionError::OutOfOrder);
             }
             let mut rest = head.rest;
-            if client == ClientKind::OldSarama && head.rows == 0 && !self.trusts(from) {
-                let may_be_late = is_forgotten || self.has_aborted_since(staged.written_in);
+            if client != ClientKind::Repeating && head.rows == 0 && !self.trusts(from) {
+                let follows_abort =
+                    client == ClientKind::OldSarama && self.has_aborted_since(staged.written_in);
+                let may_be_late = is_forgotten || follows_abort;
                 rest.only_from = may_be_late.then_some(from.id);
             }
             rest.recent.rotate_right(1);
@@ -286,6 +288,12 @@ impl Head {
 impl StagedPartition<'_> {
     pub fn is_disputed(&self) -> bool {
         self.head.rest.is_disputed
+    }
+
+    /// Whether all its record batches may be late, while the live ones went to another stream of the
+    /// same name. `whole` is the transaction with its dropped streams.
+    pub fn may_be_all_late(&self, whole: &Transaction) -> bool {
+        self.head.rest.only_from.is_some() && whole.has_namesake_of(self.target)
     }
 
     /// Whether this transaction may have had a head here that has expired.

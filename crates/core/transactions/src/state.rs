@@ -144,6 +144,14 @@ impl Transaction {
         self.partitions.keys()
     }
 
+    /// Whether it has the same partition of another stream with the same name.
+    pub(crate) fn has_namesake_of(&self, target: &StagingTarget) -> bool {
+        self.partitions().any(|it| {
+            it.stream_id != target.stream_id
+                && (it.partition, &it.stream) == (target.partition, &target.stream)
+        })
+    }
+
     /// Whether `now` is outside the open transaction's time. Only its lease says for certain,
     /// because cluster time leaps after a stop, and when the clocks are corrected.
     pub fn may_have_timed_out(&self, now: Timestamp) -> bool {

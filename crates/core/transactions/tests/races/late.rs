@@ -161,6 +161,35 @@ fn a_client_that_cannot_repeat_a_record_batch_adds_none_to_a_late_one() {
 }
 
 #[test]
+fn a_late_record_batch_is_not_published_again_in_a_topic_that_was_made_again() {
+    for client in [ClientKind::OldSarama, ClientKind::KafkaJs] {
+        for is_live_in_old_topic in [true, false] {
+            let host = Host::new();
+            let producer = Producer::new(&host, "a");
+            let (late, live) = (producer.elsewhere(), producer.elsewhere());
+            let put = |through: &Producer, first, letters| {
+                through
+                    .stage(host.target(0), SequencedEvents { client, ..lettered(first, letters) })
+            };
+            producer.add(0).and_then(|()| put(&live, 0, "a")).unwrap();
+            run(producer.end(true)).unwrap();
+            if is_live_in_old_topic {
+                producer.add(0).and_then(|()| put(&live, 1, "b")).unwrap();
+            }
+            host.rig().make_stream_again();
+            if is_live_in_old_topic {
+                put(&late, 0, "a").unwrap();
+                assert_eq!(run(producer.end(true)), Err(Fenced), "{client:?}");
+            } else {
+                producer.add(0).and_then(|()| put(&late, 0, "a")).unwrap();
+                assert_eq!(put(&live, 1, "b"), Err(OutOfOrder), "{client:?}");
+            }
+            assert_eq!(letters(&host), "a", "{client:?}");
+        }
+    }
+}
+
+#[test]
 fn kafkajs_begins_a_transaction_with_offsets_on_any_connection() {
     let host = Host::new();
     let producer = Producer::new(&host, "a");
