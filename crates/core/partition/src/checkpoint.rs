@@ -100,6 +100,24 @@ pub fn without_term_history(mut block: &[u8]) -> Vec<u8> {
     kept
 }
 
+/// What each item of the block is, and its size, for the meter of bytes.
+#[doc(hidden)]
+pub fn item_sizes(mut block: &[u8]) -> impl Iterator<Item = (&'static str, usize)> {
+    std::iter::from_fn(move || {
+        let (len, item);
+        (len, (item, block)) = (block.len(), postcard::take_from_bytes(block).ok()?);
+        let kind = match item {
+            Item::Row(..) => "rows",
+            Item::Tombstone(..) | Item::Expired(..) => "tombstones",
+            Item::RequestId(_) => "request IDs",
+            Item::Intent(..) | Item::Lock(..) | Item::TtlStart(..) => "intents",
+            Item::TxnRecord(..) | Item::CommitTime(..) => "records",
+            _ => "other",
+        };
+        Some((kind, len - block.len()))
+    })
+}
+
 /// The last item of a checkpoint: its log position, and the state that is too small to track as
 /// dirty.
 #[derive(Debug, Serialize, Deserialize)]

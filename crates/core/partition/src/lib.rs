@@ -65,7 +65,7 @@ mod unload;
 mod unordered;
 mod unsettled;
 
-pub use checkpoint::{CheckpointLoader, CheckpointSlice, without_term_history};
+pub use checkpoint::{CheckpointLoader, CheckpointSlice, item_sizes, without_term_history};
 pub use checkpoint_segments::{CHECKPOINT_SEGMENTS_MAX, CheckpointSegments};
 pub use command::{
     ApplyPosition, Attempt, Decide, Decision, Priority, RaftGroupCommand, SessionId,

@@ -4,19 +4,22 @@
 //! saved is not always time that is saved, so check a gain with `--time`. See `journal/the-meter.md`.
 
 mod callgrind;
+mod disk_bytes;
 mod orders;
 mod stages;
 mod workers;
 
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 
 use self::callgrind::{Counts, Function};
-use self::orders::{Orders, Shape, Totals};
+use self::orders::{FULL_SIZE, Orders, SHORT, Shape, Totals};
 use self::stages::{Frames, Stages};
+use self::workers::ITERATION;
 
 #[global_allocator]
 static ALLOCATOR: kore_heap::Allocator = kore_heap::Allocator;
@@ -24,6 +27,7 @@ static ALLOCATOR: kore_heap::Allocator = kore_heap::Allocator;
 /// Until rows and request IDs expire as fast as they are made.
 const WARM_ITERATIONS: u64 = 900;
 const COUNTED_ITERATIONS: u64 = 100;
+const BYTES_PRINTED_EVERY: Duration = Duration::from_secs(10);
 const TIMED_STRETCHES: usize = 31;
 /// Callgrind counts a `rep movsb` once for each byte, so glibc must not copy with it.
 const TUNABLES: &str =
@@ -38,6 +42,9 @@ struct Args {
     /// Measure time instead, which needs a quiet core
     #[arg(long)]
     time: bool,
+    /// Instead, count the bytes that one node writes in so many simulated seconds of the job at its full size
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["time", "functions"])]
+    bytes: Option<u64>,
     /// Also list the costliest functions of the stages whose names contain this
     #[arg(long, value_name = "STAGE", conflicts_with = "time")]
     functions: Option<String>,
@@ -48,15 +55,31 @@ struct Args {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    if !args.time && !args.counted {
+    if let Some(seconds) = args.bytes {
+        print_bytes(Orders::new(args.shape, FULL_SIZE), seconds);
+        return Ok(());
+    } else if !args.time && !args.counted {
         return count(args.functions.as_deref());
     }
-    let mut orders = Orders::new(args.shape);
+    let mut orders = Orders::new(args.shape, SHORT);
     orders.run(WARM_ITERATIONS);
     let summary = if args.time { run_timed(&mut orders) } else { run_counted(&mut orders) };
     orders.verify();
     println!("{summary}");
     Ok(())
+}
+
+fn print_bytes(mut orders: Orders, seconds: u64) {
+    let period = BYTES_PRINTED_EVERY.as_secs();
+    for nth in 1..=seconds.div_ceil(period) {
+        let before = orders.totals().updates;
+        orders.take_disk_bytes();
+        orders.run(BYTES_PRINTED_EVERY.div_duration_f64(ITERATION) as u64);
+        let updates = orders.totals().updates - before;
+        println!("{} s: {}", nth * period, orders.take_disk_bytes().summary(updates));
+    }
+    orders.verify();
+    println!("verified");
 }
 
 fn run_timed(orders: &mut Orders) -> String {

@@ -11,15 +11,46 @@ use kore_model::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::disk_bytes::DiskBytes;
 use crate::workers::{ITERATION, NODES, Output, PARTITIONS, STREAM, TABLE, Usage, Workers};
 
 const STATES: u64 = 4;
-/// These are shorter than the job's, so that expiry is steady after a short warm-up.
-const TTL: Duration = Duration::from_millis(200);
-const ID_WINDOW: Duration = Duration::from_millis(300);
-/// An order's states are so many iterations apart.
-const STATE_PERIOD: u64 = 50;
 const MERCHANTS: u64 = 100_000;
+const PRELOADED_PER_ITERATION: u64 = 500;
+
+/// How long the job's data lives, and how much of it there is.
+#[derive(Clone, Copy)]
+pub struct Scale {
+    ttl: Duration,
+    id_window: Duration,
+    /// An order's states are so many iterations apart.
+    state_period: u64,
+    preloaded: u64,
+    /// The log's limit and its usual size.
+    log_bytes: (u64, u64),
+    /// Makes a key of this kind, number and length.
+    key: fn(u8, u64, usize) -> Bytes,
+}
+
+/// Shorter lives than the job's, so that expiry is steady after a short warm-up.
+pub const SHORT: Scale = Scale {
+    ttl: Duration::from_millis(200),
+    id_window: Duration::from_millis(300),
+    state_period: 50,
+    preloaded: 0,
+    log_bytes: (1 << 50, u64::MAX),
+    key,
+};
+
+/// As in `kore bench orders`, on nodes with the default settings.
+pub const FULL_SIZE: Scale = Scale {
+    ttl: Duration::from_secs(30),
+    id_window: Duration::from_secs(60),
+    state_period: 2000,
+    preloaded: 2_000_000,
+    log_bytes: (2 << 30, 512 << 20),
+    key: bench_key,
+};
 
 /// The shape of the job.
 #[derive(Clone, Copy, clap::Args)]
@@ -39,10 +70,14 @@ pub struct Shape {
     /// Keep each node's log to so many MiB, by checkpoints [default: no checkpoints]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
     pub log_mib: Option<u64>,
+    /// Aim for a log of so many MiB while no replica is behind
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+    pub usual_log_mib: Option<u64>,
 }
 
 pub struct Orders {
     shape: Shape,
+    scale: Scale,
     workers: Workers,
     outputs: Vec<Output>,
     /// The version of each open order's status. Updates take these slots in turn.
@@ -65,20 +100,27 @@ pub struct Totals {
 
 impl Orders {
     /// Starts the nodes, and lets them elect their leaders.
-    pub fn new(shape: Shape) -> Self {
-        let log_limit = shape.log_mib.unwrap_or(1 << 30) << 20;
+    pub fn new(shape: Shape, scale: Scale) -> Self {
+        let log_limit = shape.log_mib.map_or(scale.log_bytes.0, |it| it << 20);
+        let usual_log = shape.usual_log_mib.map_or(scale.log_bytes.1, |it| it << 20);
         let mut orders = Self {
             shape,
-            workers: Workers::new(shape.raft_groups, ID_WINDOW, log_limit),
+            scale,
+            workers: Workers::new(shape.raft_groups, scale.id_window, (log_limit, usual_log)),
             outputs: Vec::new(),
-            versions: vec![None; (shape.per_iteration * STATE_PERIOD) as usize],
+            versions: vec![None; (shape.per_iteration * scale.state_period) as usize],
             begun: 0,
             done: 0,
             waited: 0,
             events: std::array::from_fn(|_| vec![(0, 0); PARTITIONS as usize]),
         };
         orders.idle(Duration::from_secs(3));
+        orders.preload();
         orders
+    }
+
+    pub fn take_disk_bytes(&mut self) -> DiskBytes {
+        std::mem::take(&mut self.workers.disk_bytes)
     }
 
     pub fn totals(&self) -> Totals {
@@ -97,7 +139,7 @@ impl Orders {
 
     /// Lets all settle and expire, and checks what is left.
     pub fn verify(mut self) {
-        self.idle(Duration::from_secs(2));
+        self.idle(Duration::from_secs(2) + self.scale.ttl);
         assert_eq!(self.done, self.begun, "every update has committed");
         assert!(self.events.iter().all(|it| *it == self.events[0]), "replicas' events agree");
         assert_eq!(self.events[0].iter().map(|it| it.0).sum::<u64>(), self.done);
@@ -116,7 +158,32 @@ impl Orders {
         let paid = (0..self.done).filter(|_| self.shape.hot_balance).map(merchant);
         let balances = std::collections::BTreeSet::from_iter(paid).len();
         let lasting = self.versions.iter().flatten().count() + balances;
-        assert_eq!(keys, (NODES * lasting) as u64, "all other rows have expired");
+        assert_eq!(
+            keys,
+            NODES as u64 * (lasting as u64 + self.scale.preloaded),
+            "all other rows have expired"
+        );
+    }
+
+    fn preload(&mut self) {
+        let (mut sent, mut stored) = (0, 0);
+        while stored < self.scale.preloaded {
+            for number in sent..self.scale.preloaded.min(sent + PRELOADED_PER_ITERATION) {
+                let key = Key::new(TABLE, (self.scale.key)(b's', number, 40));
+                let partition = self.workers.catalog().partition_of_row(&key);
+                let id = GeneratedId::new(self.workers.now().wall, partition, scramble(!number));
+                let batch = Batch::new().with_id(RequestId::Generated(id));
+                let batch = batch.put(key, value(number, 627));
+                self.workers.submit(number, &Request::Batch(batch), None);
+                sent += 1;
+            }
+            self.workers.iterate(&mut self.outputs);
+            for output in self.outputs.drain(..) {
+                let Output::Reply(_, response) = output else { continue };
+                assert!(matches!(response, Response::Final(Ok(_))), "a put got {response:?}");
+                stored += 1;
+            }
+        }
     }
 
     fn idle(&mut self, time: Duration) {
@@ -144,7 +211,7 @@ impl Orders {
         let slots = self.versions.len() as u64;
         let slot = update % slots;
         let step = update / slots + slot % STATES;
-        let key = Key::new(TABLE, key(b'o', step / STATES * slots + slot, 24));
+        let key = Key::new(TABLE, (self.scale.key)(b'o', step / STATES * slots + slot, 24));
         (slot as usize, key, step % STATES)
     }
 
@@ -156,11 +223,13 @@ impl Orders {
             assert_eq!(row.value, value(update - self.versions.len() as u64, 200));
         }
         let (catalog, now) = (self.workers.catalog(), self.workers.now().wall);
-        let (claim, paid) = (key(b'c', update, 40), key(b'm', merchant(update), 12));
+        let Scale { ttl, id_window, .. } = self.scale;
+        let (claim, paid) = ((self.scale.key)(b'c', update, 40), key(b'm', merchant(update), 12));
         let id = match self.shape.chosen_id {
-            true => RequestId::chosen(claim.clone(), now, ID_WINDOW),
+            true => RequestId::chosen(claim.clone(), now, id_window),
             false => {
-                RequestId::Generated(GeneratedId::new(now, catalog.partition_of_key(&paid), update))
+                let partition = catalog.partition_of_key(&paid);
+                RequestId::Generated(GeneratedId::new(now, partition, scramble(update)))
             }
         };
         // Clients send the hot merchant's batches to remote coordinators.
@@ -170,9 +239,9 @@ impl Orders {
             .with_id(id)
             .expect(claim.clone(), Expect::Absent)
             .expect(status.clone(), version.map_or(Expect::Absent, Expect::Version))
-            .put_with_ttl(claim, value(update, 60), TTL);
+            .put_with_ttl(claim, value(update, 60), ttl);
         batch = match state + 1 {
-            STATES => batch.put_with_ttl(status, value(update, 200), TTL),
+            STATES => batch.put_with_ttl(status, value(update, 200), ttl),
             _ => batch.put(status, value(update, 200)),
         };
         if self.shape.hot_balance {
@@ -219,6 +288,12 @@ fn key(kind: u8, number: u64, len: usize) -> Bytes {
     key.into()
 }
 
+/// The benchmark's keys all have 40 bytes.
+fn bench_key(kind: u8, number: u64, _: usize) -> Bytes {
+    let (prefix, run) = (char::from(kind).to_string().repeat(6), scramble(0));
+    format!("{prefix}/{run:016x}/{:016x}", scramble(number)).into()
+}
+
 fn value(update: u64, len: usize) -> Bytes {
     let mut value = vec![7; len];
     value[..8].copy_from_slice(&update.to_le_bytes());
@@ -232,8 +307,16 @@ mod tests {
     #[test]
     fn every_shape_of_the_job_commits_and_verifies() {
         for (hot_balance, chosen_id, log_mib) in [(false, false, None), (true, true, Some(4))] {
-            let shape = Shape { raft_groups: 6, per_iteration: 5, hot_balance, chosen_id, log_mib };
-            let mut orders = Orders::new(shape);
+            let (raft_groups, per_iteration, usual_log_mib) = (6, 5, None);
+            let shape = Shape {
+                raft_groups,
+                per_iteration,
+                hot_balance,
+                chosen_id,
+                log_mib,
+                usual_log_mib,
+            };
+            let mut orders = Orders::new(shape, Scale { preloaded: 700, ..SHORT });
             orders.run(600);
             assert!(orders.totals().updates > 2500);
             orders.verify();

@@ -9,12 +9,15 @@ use kore_control::{
     ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
 };
 use kore_model::{
-    Catalog, EventsChange, Instant, NodeId, PartitionId, Request, Response, Retention, Timestamp,
+    Catalog, EventsChange, Instant, NodeId, PartitionId, RaftGroupId, Request, Response, Retention,
+    Timestamp,
 };
 use kore_node::{
     Caller, CheckpointTask, DiskState, Effect, Incarnation, Input, Job, NodeConfig, Now, TICK,
     WalPosition, Worker, WorkerId, WorkerStatus,
 };
+
+use crate::disk_bytes::DiskBytes;
 
 pub const NODES: usize = 3;
 pub const PARTITIONS: u32 = 512;
@@ -50,6 +53,8 @@ pub struct Workers {
     now: Now,
     usage: Usage,
     effects: Vec<Effect>,
+    /// Of the first node.
+    pub disk_bytes: DiskBytes,
 }
 
 struct Driver {
@@ -58,6 +63,9 @@ struct Driver {
     /// From each node: what this iteration gets, and what the next will.
     arrived: [Vec<u8>; NODES],
     underway: [Vec<u8>; NODES],
+    /// The checkpoints' writes that are yet to be answered, and when.
+    pausing: Vec<(Instant, RaftGroupId)>,
+    needs_log_from: u64,
 }
 
 #[derive(Default)]
@@ -85,7 +93,7 @@ fn work(driver: &mut Driver, now: Now, is_tick: bool, effects: &mut Vec<Effect>)
 }
 
 impl Workers {
-    pub fn new(groups: u32, id_window: Duration, log_limit: u64) -> Self {
+    pub fn new(groups: u32, id_window: Duration, log_bytes: (u64, u64)) -> Self {
         let members = (1..=NODES as u64).map(|it| ClusterMember::new(DiskId(it), "unused:1", ""));
         let settings = ClusterSettings {
             partitions: PARTITIONS,
@@ -101,22 +109,25 @@ impl Workers {
         for (token, change) in (1..).zip([table, stream]) {
             map.apply(MetadataProposal { token, change }).expect("the names are new");
         }
-        let of_node = |id| Worker::all(&config(NodeId(id), log_limit), map.clone());
+        let of_node = |id| Worker::all(&config(NodeId(id), log_bytes), map.clone());
         let drivers = (1..=NODES as u32).flat_map(of_node).map(|worker| Driver {
             worker,
             inputs: vec![Input::Start],
             arrived: Default::default(),
             underway: Default::default(),
+            pausing: Vec::new(),
+            needs_log_from: 0,
         });
         Self {
             drivers: drivers.collect(),
             map,
             logs: Default::default(),
-            log_limit,
+            log_limit: log_bytes.0,
             leaders: vec![NodeId(1); groups as usize],
             now: Now { instant: Instant(0), wall: Timestamp(0), is_synchronised: true },
             usage: Usage::default(),
             effects: Vec::new(),
+            disk_bytes: DiskBytes::default(),
         }
     }
 
@@ -156,6 +167,8 @@ impl Workers {
         let is_tick = elapsed.as_micros().is_multiple_of(TICK.as_micros());
         for driver in &mut self.drivers {
             std::mem::swap(&mut driver.arrived, &mut driver.underway);
+            let written = driver.pausing.extract_if(.., |it| it.0 <= self.now.instant);
+            driver.inputs.extend(written.map(|(_, group)| Input::CheckpointWritten { group }));
         }
         let mut effects = std::mem::take(&mut self.effects);
         for at in 0..self.drivers.len() {
@@ -189,10 +202,19 @@ impl Workers {
                 self.drivers[to].inputs.push(Input::Local(envelope));
             }
             Effect::Write(chunk) => self.write(at, chunk.len() as u64),
+            Effect::Trim { before } => self.drivers[at].needs_log_from = before.0,
+            Effect::Checkpoint { group, task: CheckpointTask::Reserve { .. } } => {
+                self.drivers[at].pausing.push((self.now.instant, group));
+            }
             Effect::Checkpoint {
-                group: raft_group,
-                task: CheckpointTask::Write { .. } | CheckpointTask::Reserve { .. },
-            } => self.drivers[at].inputs.push(Input::CheckpointWritten { group: raft_group }),
+                group,
+                task: CheckpointTask::Write { target, blocks, end_offsets, pause },
+            } => {
+                if node == 0 {
+                    self.disk_bytes.count_slice(target, &blocks, end_offsets.is_some());
+                }
+                self.drivers[at].pausing.push((self.now.instant + pause, group));
+            }
             Effect::Leader { group, leader: Some(leader), .. } => {
                 if let Some(group) = group.data_group() {
                     self.leaders[group.0 as usize] = leader;
@@ -211,6 +233,11 @@ impl Workers {
         self.drivers[at].inputs.push(Input::Written { position: WalPosition(log.end) });
         log.end += bytes;
         self.usage.log_bytes += bytes;
+        if node == 0 {
+            let needed = self.drivers[..=SHARDS].iter().map(|it| it.needs_log_from).min();
+            let (counts, held) = (&mut self.disk_bytes, log.end - needed.unwrap_or(0));
+            (counts.log, counts.held_log) = (counts.log + bytes, counts.held_log.max(held));
+        }
         let (bytes, end) = (log.end - log.reported, WalPosition(log.end));
         if bytes > self.log_limit / 256 {
             log.reported = log.end;
@@ -225,7 +252,7 @@ fn place(node: NodeId, worker: WorkerId) -> usize {
     (node.0 as usize - 1) * (SHARDS + 1) + worker.0
 }
 
-fn config(id: NodeId, log_bytes: u64) -> NodeConfig {
+fn config(id: NodeId, (log_bytes, usual_log_bytes): (u64, u64)) -> NodeConfig {
     NodeConfig {
         id,
         seed: id.0.into(),
@@ -239,7 +266,7 @@ fn config(id: NodeId, log_bytes: u64) -> NodeConfig {
         is_single_node: false,
         log_cache_bytes: 16 << 20,
         log_bytes,
-        usual_log_bytes: u64::MAX,
+        usual_log_bytes,
         slice_bytes: 256 << 10,
         jobs_per_iteration: 1024,
         queued_bytes: 128 << 20,
