@@ -10,6 +10,7 @@ pub mod changes;
 mod checkpoint_target;
 mod compaction;
 mod cut;
+mod delta;
 mod early_dates;
 mod event_ages;
 mod event_sizes;
@@ -54,6 +55,7 @@ pub use cut::{
     CutId, CutRequest, CutResponse, CutState, FenceChange, LogEnd, PromotionId, RestorePoint,
     SeriesId,
 };
+pub use delta::Delta;
 pub use early_dates::EarlyDates;
 pub use event_ages::EventAges;
 pub use event_sizes::{EventSizes, SizedRange};

@@ -26,8 +26,9 @@ use crate::DecodeError;
 const FORMAT: u8 = 2;
 const LENGTH_ENDS: usize = 12;
 const FORMAT_AT: usize = 16;
-const CHECKSUM_STARTS: usize = 17;
-const CHECKSUM_ENDS: usize = 21;
+pub const CHECKSUM: Range<usize> = 17..21;
+/// The producer's ID, its epoch and the first sequence.
+pub const PRODUCER: Range<usize> = 43..57;
 /// The attributes of a packed record batch. Kafka has no use for this bit.
 const PACKED: u16 = 1 << 14;
 
@@ -156,8 +157,7 @@ impl RecordBatch {
 
     /// Whether these bytes are one record batch by its checksum, whatever length its header claims.
     pub fn matches_checksum(whole: &[u8]) -> bool {
-        whole.len() >= Self::HEADER_BYTES
-            && whole[CHECKSUM_STARTS..CHECKSUM_ENDS] == checksum(whole)
+        whole.len() >= Self::HEADER_BYTES && whole[CHECKSUM] == checksum(whole)
     }
 
     /// Like [`Self::peek`], but the record batch must be whole and match its checksum.
@@ -172,6 +172,14 @@ impl RecordBatch {
 
     /// Writes the header and the checksum into `whole`, which already holds the records.
     pub fn write_header(&self, whole: &mut [u8]) {
+        self.write_fields(whole);
+        let checksum = checksum(whole);
+        whole[CHECKSUM].copy_from_slice(&checksum);
+    }
+
+    /// Writes all of the header but its checksum.
+    #[inline]
+    pub(crate) fn write_fields(&self, whole: &mut [u8]) {
         let rest = i32::try_from(self.len - LENGTH_ENDS).expect("a record batch is under 2 GiB");
         let mut header = &mut whole[..Self::HEADER_BYTES];
         header.put_u64(self.first.0);
@@ -191,11 +199,9 @@ impl RecordBatch {
         header.put_u16(!u16::from(compacted.is_some_and(|it| it.is_purged)));
         header.put_u32(!compacted.and_then(|it| it.tombstones_since).map_or(0, seconds) as u32);
         header.put_u32(self.count);
-        let checksum = checksum(whole);
-        whole[CHECKSUM_STARTS..CHECKSUM_ENDS].copy_from_slice(&checksum);
     }
 }
 
 fn checksum(whole: &[u8]) -> [u8; 4] {
-    crc_fast::crc32_iscsi(&whole[CHECKSUM_ENDS..]).to_be_bytes()
+    crc_fast::crc32_iscsi(&whole[CHECKSUM.end..]).to_be_bytes()
 }

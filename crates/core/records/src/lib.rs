@@ -8,6 +8,7 @@
 //! own size. See `journal/event-format.md`.
 
 mod decode;
+mod deltas;
 mod encode;
 mod header;
 mod varint;
@@ -16,6 +17,7 @@ use kore_model::{Event, Offset, Timestamp};
 use thiserror::Error;
 
 pub use decode::{RecordRef, Records, decode, decode_records};
+pub use deltas::{read_deltas, write_deltas};
 pub use encode::{clip, encode, encode_compacted, encoded_len, take_batch};
 pub use header::{Compacted, RecordBatch};
 

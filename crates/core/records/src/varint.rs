@@ -22,6 +22,16 @@ pub fn put(number: i64, out: &mut [u8]) -> &mut [u8] {
     &mut out[at + 1..]
 }
 
+#[inline]
+pub fn push(number: i64, out: &mut Vec<u8>) {
+    let mut rest = zigzag(number);
+    while rest >= 0x80 {
+        out.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    out.push(rest as u8);
+}
+
 /// Reads one varint. Returns `None` if it does not end within `bytes`, or within ten bytes.
 pub fn take(bytes: &mut &[u8]) -> Option<i64> {
     let mut zigzag = 0_u64;

@@ -6,9 +6,10 @@
 //! - Unpacking gives the very bytes that were packed. So replicas may pack different runs, or none,
 //!   and still serve the same bytes.
 //! - A compressed bundle is a packed record batch too, from its append on.
+//! - Events that zstd hardly shrinks are packed as deltas, which only leave out what repeats.
 //! - A packed record batch never leaves the store.
 //!
-//! See `journal/compression.md`.
+//! See `journal/compression.md` and `journal/bytes-on-disk.md`.
 
 use std::cell::Cell;
 
@@ -23,6 +24,12 @@ use super::salvage::LocatedBatch;
 const RUN: u8 = 0;
 /// The first byte of a body that is a [`Bundle`], and stands for one record batch.
 const BUNDLE: u8 = 1;
+/// The first byte of a body that is [deltas](kore_records::write_deltas) of whole record batches.
+const DELTAS: u8 = 2;
+/// Damage costs a whole run, and deltas gain little from a longer one than this.
+pub const DELTA_RUN_BYTES: usize = 16 << 10;
+/// A run is packed as deltas if that leaves at most this much of it.
+const DELTAS_PERCENT_MAX: usize = 98;
 /// A shorter run could hardly pay for another header.
 const RUN_BYTES_MIN: usize = 256;
 const RUN_BYTES_MAX: usize = 2 * RECORD_BATCH_BYTES_MAX;
@@ -52,47 +59,75 @@ pub struct Packer {
 }
 
 impl Packer {
-    /// `run` is in `out`, from `at` to its end. Replaces it there by a packed record batch and returns
-    /// that one's header, if that saves enough. Its producer may have compressed a run that `is_copy`,
-    /// so that is always tried, and hardly needs to save anything.
+    /// Appends the run to `out` as a packed record batch and returns that one's header, if zstd saves
+    /// enough. Its producer may have compressed a run that `is_copy`, so that is always tried, and hardly
+    /// needs to save anything.
     pub fn pack(
         &mut self,
         run: &[RecordBatchRef],
         out: &mut Vec<u8>,
-        at: usize,
         is_copy: bool,
     ) -> Option<RecordBatch> {
-        let (plain, first, last) = (&out[at..], run.first()?.batch.first, run.last()?.batch);
-        let span = last.end().0 - first.0;
-        if (!is_copy && self.skip_bytes > 0 && plain.len() <= 2 * self.failed_bytes)
-            || last.is_packed
-            || IS_HURRIED.get()
-            || !(RUN_BYTES_MIN..=RUN_BYTES_MAX).contains(&plain.len())
-            || span > RecordBatch::SPAN_MAX
+        let (at, plain_len) = (out.len(), len_of(run));
+        if (!is_copy && self.skip_bytes > 0 && plain_len <= 2 * self.failed_bytes) || !may_pack(run)
         {
-            self.skip_bytes = self.skip_bytes.saturating_sub(plain.len());
+            self.skip_bytes = self.skip_bytes.saturating_sub(plain_len);
             return None;
         }
+        run.iter().for_each(|it| out.extend_from_slice(it.bytes));
         let body = match is_copy {
-            true => kore_compression::shrink_to(plain, COPY_PERCENT_MAX),
-            false => kore_compression::shrink(plain),
+            true => kore_compression::shrink_to(&out[at..], COPY_PERCENT_MAX),
+            false => kore_compression::shrink(&out[at..]),
         };
+        out.truncate(at);
         let Some(body) = body else {
-            (self.failed_bytes, self.skip_bytes) = (plain.len(), plain.len() * SKIP_FACTOR);
+            (self.failed_bytes, self.skip_bytes) = (plain_len, plain_len * SKIP_FACTOR);
             return None;
         };
-        let len = RecordBatch::HEADER_BYTES + 1 + body.len();
-        let (span, max_timestamp) =
-            (span as u32, run.iter().map(|it| it.batch.max_timestamp).max()?);
-        let (count, time, compacted, is_packed) = (span, last.time, None, true);
-        let packed =
-            RecordBatch { first, span, count, time, max_timestamp, len, compacted, is_packed };
-        out.truncate(at + RecordBatch::HEADER_BYTES);
-        out.push(RUN);
+        begin_packed(RUN, out);
         out.extend_from_slice(&body);
-        packed.write_header(&mut out[at..]);
-        Some(packed)
+        end_packed(run, &mut out[at..])
     }
+}
+
+/// Like [`Packer::pack`], as deltas.
+pub fn pack_deltas(run: &[RecordBatchRef], out: &mut Vec<u8>) -> Option<RecordBatch> {
+    let at = may_pack(run).then_some(out.len())?;
+    begin_packed(DELTAS, out);
+    let written = kore_records::write_deltas(run.iter().map(|it| it.bytes), out);
+    if written.is_none() || out.len() - at > len_of(run) * DELTAS_PERCENT_MAX / 100 {
+        out.truncate(at);
+        return None;
+    }
+    end_packed(run, &mut out[at..])
+}
+
+fn len_of(run: &[RecordBatchRef]) -> usize {
+    run.iter().map(|it| it.bytes.len()).sum()
+}
+
+fn may_pack(run: &[RecordBatchRef]) -> bool {
+    let Some((first, last)) = run.first().zip(run.last()) else { return false };
+    !last.batch.is_packed
+        && !IS_HURRIED.get()
+        && (RUN_BYTES_MIN..=RUN_BYTES_MAX).contains(&len_of(run))
+        && last.batch.end().0 - first.batch.first.0 <= RecordBatch::SPAN_MAX
+}
+
+fn begin_packed(kind: u8, out: &mut Vec<u8>) {
+    out.resize(out.len() + RecordBatch::HEADER_BYTES, 0);
+    out.push(kind);
+}
+
+/// Writes the header of `whole`, which stands for the run.
+fn end_packed(run: &[RecordBatchRef], whole: &mut [u8]) -> Option<RecordBatch> {
+    let (first, last) = (run.first()?.batch.first, run.last()?.batch);
+    let (span, len) = ((last.end().0 - first.0) as u32, whole.len());
+    let max_timestamp = run.iter().map(|it| it.batch.max_timestamp).max()?;
+    let (count, time, compacted, is_packed) = (span, last.time, None, true);
+    let packed = RecordBatch { first, span, count, time, max_timestamp, len, compacted, is_packed };
+    packed.write_header(whole);
+    Some(packed)
 }
 
 /// Unpacks those of the verified `batches` that a read from `from` may need for `max_bytes`. Returns
@@ -164,6 +199,7 @@ pub fn unpack_into(
                 &kore_compression::decompress(Compression::Zstd, body, RUN_BYTES_MAX).ok()?,
             )
         }
+        (&DELTAS, body) => kore_records::read_deltas(body, packed.first, out)?,
         (&BUNDLE, body) => {
             let bundle: Bundle<&[u8]> = postcard::from_bytes(body).ok()?;
             let events = kore_compression::events_of(

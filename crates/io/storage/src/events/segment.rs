@@ -20,7 +20,7 @@ use super::consistency::{CompactedSegment, is_stale};
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, FileId, SegmentOrigin, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
-use super::packing::{Packer, unpack, unpacked_headers};
+use super::packing::{DELTA_RUN_BYTES, Packer, pack_deltas, unpack, unpacked_headers};
 use super::record_set::{RecordBatchRef, batches_in};
 use super::salt::Salt;
 use super::salvage::{LocatedBatch, valid_batches};
@@ -72,21 +72,27 @@ impl OpenState {
         (start, out): (usize, &mut Vec<u8>),
         limits: &SegmentLimits,
     ) {
-        let (mut at, bytes) = (out.len(), summary.bytes);
-        for RecordBatchRef { batch, bytes } in run {
+        let (before, bytes) = (out.len(), summary.bytes);
+        for RecordBatchRef { batch, .. } in run {
             assert_eq!(batch.first, summary.end, "record batches are consecutive");
             *summary = summary.with(batch);
-            out.extend_from_slice(bytes);
         }
-        let packed =
-            limits.compresses.then(|| self.packer.pack(run, out, at, limits.is_copy)).flatten();
-        summary.bytes = bytes + (out.len() - at) as u64;
-        let plain = if packed.is_some() { &[] } else { run };
-        for batch in packed.iter().chain(plain.iter().map(|it| &it.batch)) {
+        let mut note_stored = |batch: &RecordBatch, out: &mut Vec<u8>| {
+            let at = out.len() - batch.len;
             self.index.push(start + at, batch, self.synced, limits.extent_bytes);
             self.salt.add(&mut out[at..]);
-            at += batch.len;
+        };
+        let packed =
+            limits.compresses.then(|| self.packer.pack(run, out, limits.is_copy)).flatten();
+        let mut left = packed.inspect(|it| note_stored(it, out)).map_or(run, |_| &[]);
+        while let Some(part @ [_, ..]) = left.split_off(..run_len(left, DELTA_RUN_BYTES)) {
+            let packed = limits.compresses.then(|| pack_deltas(part, out)).flatten();
+            for plain in packed.inspect(|it| note_stored(it, out)).map_or(part, |_| &[]) {
+                out.extend_from_slice(plain.bytes);
+                note_stored(&plain.batch, out);
+            }
         }
+        summary.bytes = bytes + (out.len() - before) as u64;
     }
 }
 
