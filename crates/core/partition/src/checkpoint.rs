@@ -20,8 +20,8 @@ use kore_model::{
 use kore_time::{DeletionDelays, Starts};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint_segments::SegmentId;
-use crate::codec::Codec;
+use crate::checkpoint_segments::{BlockSizes, SegmentId};
+use crate::codec::{Codec, Reader};
 use crate::entry::MALFORMED;
 use crate::event_ages::EventAging;
 use crate::first_sends::FirstSends;
@@ -30,7 +30,7 @@ use crate::intent_ring::Intents;
 use crate::locks::{Lock, LockMode, LockTarget};
 use crate::record_ring::Records;
 use crate::request_ids::RequestIdDelta;
-use crate::table::{Expiry, RowRef, Table, TableDelta};
+use crate::table::{Expiry, RowRef, RowRun, Table, TableDelta};
 use crate::time::Timeline;
 use crate::{
     ApplyPosition, Attempt, Collection, CommitTime, EpochStart, RaftGroupState, TimeBounds,
@@ -41,10 +41,13 @@ use crate::{
 const BLOCK_BYTES: usize = BLOCK_CAPACITY - (4 << 10);
 /// A block's initial capacity. It is small enough for the allocator to reuse for other things.
 const BLOCK_CAPACITY: usize = 64 << 10;
+/// The length of a run of rows is padded to a varint of this size, so that it can grow in place.
+const RUN_LENGTH_BYTES: usize = 4;
 
 /// One item of a block. The order of the variants is part of the format on disk.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Item<'a> {
+    /// It is now written as a part of [`Self::Rows`].
     Row(TableId, #[serde(borrow)] RowRef<'a>),
     /// The row with this key has been deleted.
     Tombstone(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
@@ -85,6 +88,8 @@ pub(crate) enum Item<'a> {
     Segment(SegmentId),
     /// It ends a promotion. The checkpoints before this index lack what the dropped segments had.
     ExactFrom(LogIndex),
+    /// A [`RowRun`].
+    Rows(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -107,7 +112,7 @@ pub fn item_sizes(mut block: &[u8]) -> impl Iterator<Item = (&'static str, usize
         let (len, item);
         (len, (item, block)) = (block.len(), postcard::take_from_bytes(block).ok()?);
         let kind = match item {
-            Item::Row(..) => "rows",
+            Item::Row(..) | Item::Rows(..) => "rows",
             Item::Tombstone(..) | Item::Expired(..) => "tombstones",
             Item::RequestId(_) => "request IDs",
             Item::Intent(..) | Item::Lock(..) | Item::TtlStart(..) => "intents",
@@ -140,6 +145,10 @@ pub struct CheckpointSlice {
     pub is_complete: bool,
     /// Their size.
     pub bytes: usize,
+    /// What they would take if rows and request IDs were not in runs.
+    plain_bytes: usize,
+    /// The run that ends the last block: its table, and where its bytes begin.
+    run: Option<(TableId, usize, RowRun)>,
 }
 
 /// Rebuilds a Raft group from the blocks of its checkpoints.
@@ -168,6 +177,16 @@ impl<'a> Item<'a> {
             TableDelta::Row(row) => Self::Row(id, row),
         }
     }
+
+    /// The size of a row or of request IDs, with nothing left out.
+    #[inline(always)]
+    fn plain_len(&self) -> Option<usize> {
+        match self {
+            Self::Row(_, row) => Some(2 + row.packed_len()),
+            Self::RequestId(RequestIdDelta::Outcomes(run)) => Some(run.plain_len()),
+            _ => None,
+        }
+    }
 }
 
 impl CheckpointSlice {
@@ -176,16 +195,37 @@ impl CheckpointSlice {
     pub(crate) fn push(&mut self, item: &Item) -> usize {
         if self.blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
             self.blocks.push(Vec::with_capacity(BLOCK_CAPACITY));
+            self.run = None;
         }
         let block = self.blocks.last_mut().expect("there is a block with room");
         let before = block.len();
-        match item {
-            Item::RequestId(RequestIdDelta::Outcomes(run)) => run.write_item(block),
-            _ => item.write(block),
+        self.run.take_if(|run| !matches!(item, Item::Row(table, _) if *table == run.0));
+        if let &Item::Row(table, row) = item {
+            let (_, start, run) = self.run.get_or_insert_with(|| {
+                Item::Rows(table, &[]).write(block);
+                block.resize(block.len() - 1 + RUN_LENGTH_BYTES, 0);
+                (table, block.len(), RowRun::default())
+            });
+            run.write(row, block);
+            let len = padded_varint(block.len() - *start);
+            block[*start - RUN_LENGTH_BYTES..*start].copy_from_slice(&len);
+        } else {
+            item.write(block);
         }
         self.bytes += block.len() - before;
+        self.plain_bytes += item.plain_len().unwrap_or(block.len() - before);
         self.bytes
     }
+
+    pub(crate) fn sizes(&self) -> BlockSizes {
+        BlockSizes { stored: self.bytes, plain: self.plain_bytes }
+    }
+}
+
+fn padded_varint(number: usize) -> [u8; RUN_LENGTH_BYTES] {
+    assert!(number < 1 << (7 * RUN_LENGTH_BYTES), "a row is far smaller than that");
+    let more = |nth| if nth + 1 < RUN_LENGTH_BYTES { 0x80 } else { 0 };
+    std::array::from_fn(|nth| (number >> (7 * nth)) as u8 | more(nth))
 }
 
 impl RaftGroupState {
@@ -207,7 +247,8 @@ impl RaftGroupState {
         if is_last {
             let before = slice.bytes;
             self.push_end(&mut slice);
-            self.segments.add_bytes(slice.bytes - before);
+            let added = slice.bytes - before;
+            self.segments.add_bytes(BlockSizes { stored: added, plain: added });
         }
         slice
     }
@@ -222,7 +263,7 @@ impl RaftGroupState {
             self.tables.iter_mut().all(|(&id, table)| {
                 table.save(head, |change| slice.push(&Item::of_table(id, change)) < budget)
             }) && self.request_ids.save(head, |it| slice.push(&Item::RequestId(it)) < budget);
-        self.segments.add_bytes(slice.bytes);
+        self.segments.add_bytes(slice.sizes());
         (slice, is_last)
     }
 
@@ -326,15 +367,27 @@ impl CheckpointLoader {
 
     /// Loads the next block. Blocks must come in the order in which they were written.
     pub fn load(&mut self, mut block: &[u8]) -> postcard::Result<()> {
-        let bytes = block.len();
+        let mut sizes = BlockSizes { stored: block.len(), plain: 0 };
         while !block.is_empty() {
-            let item;
-            (item, block) = postcard::take_from_bytes(block)?;
+            let (item, rest): (Item, _) = postcard::take_from_bytes(block)?;
+            let item_len = std::mem::replace(&mut block, rest).len() - rest.len();
+            if !matches!(item, Item::Rows(..)) {
+                sizes.plain += item.plain_len().unwrap_or(item_len);
+            }
             self.is_complete = matches!(&item, Item::End(end) if end.index >= self.exact_from);
             let (segment, state) = (self.state.segments.head(), &mut self.state);
             let mut load = |table, change| state.table_mut(table).load(change, segment);
             match item {
                 Item::Row(table, row) => load(table, TableDelta::Row(row)),
+                Item::Rows(table, bytes) => {
+                    let (mut run, mut from) = (RowRun::default(), Reader(bytes));
+                    let rows = state.table_mut(table);
+                    while !from.0.is_empty() {
+                        let row = run.read(&mut from).ok_or(MALFORMED)?;
+                        sizes.plain += Item::Row(table, row).plain_len().unwrap_or(0);
+                        rows.load(TableDelta::Row(row), segment);
+                    }
+                }
                 Item::Tombstone(table, key) => load(table, TableDelta::Tombstone(key)),
                 Item::Expired(table, last) => load(table, TableDelta::Expired(last)),
                 Item::RequestId(change) => state.request_ids.load(change, segment),
@@ -384,7 +437,7 @@ impl CheckpointLoader {
                 Item::End(end) => self.load_end(end),
             }
         }
-        self.state.segments.add_bytes(bytes);
+        self.state.segments.add_bytes(sizes);
         Ok(())
     }
 

@@ -27,12 +27,26 @@ pub const CHECKPOINT_SEGMENTS_MAX: usize = 32;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SegmentId(pub u64);
 
+/// The size of some blocks, and what it would be if rows and request IDs were not in runs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BlockSizes {
+    pub stored: usize,
+    pub plain: usize,
+}
+
 /// The segments of a group's checkpoints.
 #[derive(Clone, Debug, Default)]
 pub struct CheckpointSegments {
     /// Each with the size of its blocks, oldest first.
-    all: VecDeque<(SegmentId, usize)>,
+    all: VecDeque<(SegmentId, BlockSizes)>,
+    base: BlockSizes,
     drops: usize,
+}
+
+impl BlockSizes {
+    fn plus(self, other: Self) -> Self {
+        Self { stored: self.stored + other.stored, plain: self.plain + other.plain }
+    }
 }
 
 impl Hash for CheckpointSegments {
@@ -43,7 +57,14 @@ impl Hash for CheckpointSegments {
 impl CheckpointSegments {
     /// The size of each one's blocks, oldest first.
     pub fn sizes(&self) -> impl DoubleEndedIterator<Item = usize> + ExactSizeIterator {
-        self.all.iter().map(|&(_, bytes)| bytes)
+        self.all.iter().map(|(_, sizes)| sizes.stored)
+    }
+
+    /// How much larger the base and the segments would be if rows and request IDs were not in runs.
+    /// Only with this added can their size be compared with the state's.
+    pub fn elided_bytes(&self) -> usize {
+        let all = self.all.iter().fold(self.base, |sum, &(_, sizes)| sum.plus(sizes));
+        all.plain.saturating_sub(all.stored)
     }
 
     /// How often segments have been dropped since the base was new.
@@ -58,15 +79,16 @@ impl CheckpointSegments {
 
     /// The head, if it has yet to get the item that opens it.
     pub(crate) fn unopened(&self) -> Option<SegmentId> {
-        self.all.back().filter(|&&(_, bytes)| bytes == 0).map(|&(id, _)| id)
+        self.all.back().filter(|(_, sizes)| sizes.stored == 0).map(|&(id, _)| id)
     }
 
     pub(crate) fn push(&mut self, id: SegmentId) {
-        self.all.push_back((id, 0));
+        self.all.push_back((id, BlockSizes::default()));
     }
 
-    pub(crate) fn add_bytes(&mut self, bytes: usize) {
-        self.all.back_mut().into_iter().for_each(|(_, size)| *size += bytes);
+    pub(crate) fn add_bytes(&mut self, added: BlockSizes) {
+        let sizes = self.all.back_mut().map_or(&mut self.base, |(_, sizes)| sizes);
+        *sizes = sizes.plus(added);
     }
 
     pub(crate) fn count_drop(&mut self) {
@@ -110,6 +132,7 @@ impl RaftGroupState {
         }) && self
             .request_ids
             .promote(&dropped, |it| slice.push(&Item::RequestId(it)) < budget);
+        self.segments.base = self.segments.base.plus(slice.sizes());
         (slice, is_last)
     }
 
@@ -124,6 +147,6 @@ impl RaftGroupState {
         let mut slice = CheckpointSlice::default();
         slice.push(&Item::ExactFrom(index));
         self.segments.count_drop();
-        (self.segments.all.drain(..count).map(|(_, bytes)| bytes).sum(), slice)
+        (self.segments.all.drain(..count).map(|(_, sizes)| sizes.stored).sum(), slice)
     }
 }

@@ -168,14 +168,15 @@ impl Orders {
     fn preload(&mut self) {
         let (mut sent, mut stored) = (0, 0);
         while stored < self.scale.preloaded {
-            for number in sent..self.scale.preloaded.min(sent + PRELOADED_PER_ITERATION) {
+            let first = sent;
+            sent = self.scale.preloaded.min(first + PRELOADED_PER_ITERATION);
+            for number in first..sent {
                 let key = Key::new(TABLE, (self.scale.key)(b's', number, 40));
                 let partition = self.workers.catalog().partition_of_row(&key);
                 let id = GeneratedId::new(self.workers.now().wall, partition, scramble(!number));
                 let batch = Batch::new().with_id(RequestId::Generated(id));
                 let batch = batch.put(key, value(number, 627));
                 self.workers.submit(number, &Request::Batch(batch), None);
-                sent += 1;
             }
             self.workers.iterate(&mut self.outputs);
             for output in self.outputs.drain(..) {

@@ -160,15 +160,21 @@ impl CheckpointScheduler {
         self.file_bytes
     }
 
+    /// The file's size in the terms of [`RaftGroupState::bytes`], which counts each row in full.
+    fn plain_bytes(&self, state: &RaftGroupState) -> usize {
+        let elided = state.checkpoint_segments().elided_bytes();
+        self.file_bytes + if self.needs_new_file { 0 } else { elided }
+    }
+
     /// The same, or the size of the old file while a smaller one is written in its place.
-    pub fn largest_file_bytes(&self) -> usize {
-        self.file_bytes.max(self.progress.as_ref().map_or(0, |it| it.file_bytes))
+    pub fn largest_file_bytes(&self, state: &RaftGroupState) -> usize {
+        self.plain_bytes(state).max(self.progress.as_ref().map_or(0, |it| it.file_bytes))
     }
 
     /// The fraction of the state that has yet to be written, if a new file is under way.
-    pub fn rewrite_left(&self) -> Option<f64> {
+    pub fn rewrite_left(&self, state: &RaftGroupState) -> Option<f64> {
         let progress = self.progress.as_ref().filter(|it| it.is_fresh)?;
-        let written = if progress.is_reserving { 0 } else { self.file_bytes };
+        let written = if progress.is_reserving { 0 } else { self.plain_bytes(state) };
         Some(
             progress.state_bytes.saturating_sub(written) as f64
                 / progress.state_bytes.max(1) as f64,
@@ -237,7 +243,7 @@ impl CheckpointScheduler {
     /// Asks for a rewrite if the file is larger than `room` and need not be, and returns whether one
     /// is coming. A peer loads each row in the file before it comes to the row's tombstone.
     pub fn shrinks_to(&mut self, room: usize, state: &RaftGroupState, cx: &Context) -> bool {
-        self.is_too_large_for_peer = self.file_bytes > room
+        self.is_too_large_for_peer = self.plain_bytes(state) > room
             && !state.is_unloaded()
             && self.is_wasteful(state)
             && self.retry_at.is_none();
@@ -314,7 +320,7 @@ impl CheckpointScheduler {
 
     fn is_wasteful(&self, state: &RaftGroupState) -> bool {
         let bytes = state.bytes();
-        self.file_bytes > self.overhead + bytes + bytes / 10 + WASTE_BYTES_MIN
+        self.plain_bytes(state) > self.overhead + bytes + bytes / 10 + WASTE_BYTES_MIN
     }
 
     pub fn begin(&mut self, state: &mut RaftGroupState, raft: &RaftGroup, cx: &mut Context) {
@@ -325,7 +331,7 @@ impl CheckpointScheduler {
         let bytes_max = (growth_max * state_bytes as f64) as usize + slice;
         let padding = state.checkpoint_segments().drops() * slice / DROPS_PER_SLICE;
         // A node that is short of disk rewrites its files before segments could be dropped.
-        let waste = self.file_bytes.saturating_sub(self.overhead + state_bytes);
+        let waste = self.plain_bytes(state).saturating_sub(self.overhead + state_bytes);
         let waste = if cx.is_disk_scarce() { 0 } else { waste };
         let sizes = FileSizes { bytes: self.file_bytes + padding, waste, bytes_max, slice };
         let may_append = !self.needs_new_file && !self.wastes_scarce_room(state, cx);
@@ -404,7 +410,9 @@ impl CheckpointScheduler {
         let state_bytes = progress.state_bytes.max(state.bytes());
         let changed = cx.state.wal.written().saturating_sub(progress.logged_bytes) as usize;
         let (growth_max, overhead) = match progress.is_fresh {
-            true => (next.growth_max, self.file_bytes.saturating_sub(state_bytes + changed)),
+            true => {
+                (next.growth_max, self.plain_bytes(state).saturating_sub(state_bytes + changed))
+            }
             false => (self.growth_max, self.overhead),
         };
         *self = Self {

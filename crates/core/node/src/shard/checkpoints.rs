@@ -119,7 +119,7 @@ impl RaftGroupReplica {
         }
         let (state, log_bytes) = (&self.applier.state, cx.state.limits.log_bytes);
         let held = self.raft.log_bytes_held_through(state.index(), cx);
-        let Some(left) = self.checkpoints.rewrite_left() else { return held };
+        let Some(left) = self.checkpoints.rewrite_left(state) else { return held };
         // A follower that stopped for so long would fall behind its leader's log. The snapshot that it
         // then needed would end in the same rewrite, so it would never catch up.
         if state.bytes() as u64 > log_bytes && !self.raft.is_leader() && !cx.is_disk_scarce() {
@@ -132,7 +132,8 @@ impl RaftGroupReplica {
 
     /// By how much the checkpoint file must still grow, at least.
     pub fn unsaved_bytes(&self) -> usize {
-        self.applier.state.bytes().saturating_sub(self.checkpoints.largest_file_bytes())
+        let state = &self.applier.state;
+        state.bytes().saturating_sub(self.checkpoints.largest_file_bytes(state))
     }
 
     /// Whether we may install a snapshot of this size. It must fit within the memory limit or free a

@@ -71,6 +71,7 @@ pub(crate) struct RequestIds {
 }
 
 type Digest = [u8; 16];
+type Fingerprint = [u8; 8];
 
 /// Identifies a bucket by the earliest time at which it may expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,7 +104,7 @@ pub(crate) struct StoredOutcome {
     #[serde(with = "serde_bytes")]
     pub digest: Digest,
     #[serde(with = "serde_bytes")]
-    fingerprint: [u8; 8],
+    fingerprint: Fingerprint,
     outcome: PackedOutcome,
 }
 

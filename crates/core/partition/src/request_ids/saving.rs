@@ -7,15 +7,18 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use kore_model::Timestamp;
-use serde::{Deserialize, Serialize};
+use kore_model::{Delta, Timestamp};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{BucketKey, RequestIds, StoredOutcome};
+use super::{BucketKey, Digest, Fingerprint, PackedOutcome, RequestIds, StoredOutcome};
 use crate::checkpoint_segments::SegmentId;
-use crate::codec::Codec;
+use crate::codec::{Codec, Reader};
 
 /// A run takes no further outcome once it is about this large.
 const RUN_BYTES: usize = 2 << 10;
+/// The rest of an ID is random.
+const ID_START_BYTES: usize = 8;
 
 /// A change to the request IDs that the next checkpoint must write.
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +45,7 @@ pub(crate) struct OutcomeRun<'a> {
     key: BucketKey,
     until: Timestamp,
     is_chosen: bool,
+    #[serde(serialize_with = "write_outcomes", deserialize_with = "read_outcomes")]
     pub outcomes: Cow<'a, [StoredOutcome]>,
 }
 
@@ -54,22 +58,48 @@ pub(super) struct SegmentContents {
 }
 
 impl OutcomeRun<'_> {
-    /// Writes the checkpoint's item for it, as Serde would in several times as many instructions.
-    pub fn write_item(&self, out: &mut Vec<u8>) {
-        // The variants `Item::RequestId` and `RequestIdDelta::Outcomes`.
-        out.extend([2, 3]);
-        [self.key.0, self.until].iter().for_each(|time| time.write(out));
-        out.push(self.is_chosen.into());
-        (self.outcomes.len() as u64).write(out);
-        for StoredOutcome { digest, fingerprint, outcome } in &*self.outcomes {
-            let mut head = [16; 1 + 16 + 1 + 8];
-            head[1..17].copy_from_slice(digest);
-            head[17] = 8;
-            head[18..].copy_from_slice(fingerprint);
-            out.extend_from_slice(&head);
-            (&outcome[..]).write(out);
-        }
+    /// Its size with nothing left out.
+    pub fn plain_len(&self) -> usize {
+        let fixed = size_of::<Digest>() + size_of::<Fingerprint>() + 1;
+        self.outcomes.iter().map(|it| fixed + it.outcome.len()).sum()
     }
+}
+
+/// A generated ID begins with its time and its partition, and an outcome has mostly tags and the high
+/// bytes of numbers. So both are written as deltas.
+fn write_outcomes<S: Serializer>(all: &[StoredOutcome], to: S) -> Result<S::Ok, S::Error> {
+    let (mut starts, mut outcomes) = (Delta::default(), Delta::default());
+    let mut out = Vec::with_capacity(RUN_BYTES);
+    for StoredOutcome { digest, fingerprint, outcome } in all {
+        starts.write(&digest[..ID_START_BYTES], &mut out);
+        out.extend_from_slice(&digest[ID_START_BYTES..]);
+        out.extend_from_slice(fingerprint);
+        outcome.len().write(&mut out);
+        outcomes.write(outcome, &mut out);
+    }
+    to.serialize_bytes(&out)
+}
+
+fn read_outcomes<'de, 'a, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Cow<'a, [StoredOutcome]>, D::Error> {
+    let (mut starts, mut outcomes) = (Delta::default(), Delta::default());
+    let mut read_one = |from: &mut Reader| {
+        let mut digest = Digest::default();
+        digest[..ID_START_BYTES].copy_from_slice(starts.read(ID_START_BYTES, &mut from.0)?.0);
+        let end = &mut digest[ID_START_BYTES..];
+        end.copy_from_slice(from.0.split_off(..end.len())?);
+        let fingerprint = from.0.split_off(..size_of::<Fingerprint>())?.try_into().ok()?;
+        let (start, rest) = outcomes.read(from.read()?, &mut from.0)?;
+        let mut outcome = PackedOutcome::with_capacity(start.len() + rest.len());
+        [start, rest].iter().for_each(|it| outcome.extend_from_slice(it));
+        Some(StoredOutcome { digest, fingerprint, outcome })
+    };
+    let (mut from, mut all) = (Reader(<&serde_bytes::Bytes>::deserialize(from)?), Vec::new());
+    while !from.0.is_empty() {
+        all.push(read_one(&mut from).ok_or_else(|| D::Error::custom("a malformed request ID"))?);
+    }
+    Ok(all.into())
 }
 
 impl SegmentContents {

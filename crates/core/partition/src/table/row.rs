@@ -1,4 +1,4 @@
-//! The encoding of a row, which is the same in memory and in a checkpoint.
+//! The encoding of a row in memory, which checkpoints also had up to cluster version 7.
 //!
 //! Numbers are varints, so the overhead is about 7 bytes a row, or 13 with an expiry.
 
@@ -50,7 +50,7 @@ impl<'a> RowRef<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn packed_len(&self) -> usize {
+    pub fn packed_len(&self) -> usize {
         let with_len = |bytes: &[u8]| varint::len(bytes.len() as u64) + bytes.len();
         let expires = 1 + self.expires.map_or(0, |it| varint::len(it.0));
         with_len(self.key) + varint::len(self.version.0) + expires + with_len(self.value)

@@ -201,7 +201,13 @@ proptest! {
                 let mut items = Reader(&bytes);
                 while let Some(item) = items.read() {
                     let change = match item {
-                        Item::Row(_, row) => TableDelta::Row(row),
+                        Item::Rows(_, rows) => {
+                            let (mut run, mut rows) = (RowRun::default(), Reader(rows));
+                            while let Some(row) = run.read(&mut rows) {
+                                loaded.load(TableDelta::Row(row), Some(*id));
+                            }
+                            continue;
+                        }
                         Item::Tombstone(_, key) => TableDelta::Tombstone(key),
                         Item::Expired(_, last) => TableDelta::Expired(last),
                         other => panic!("{other:?} is not a table's"),
