@@ -30,6 +30,9 @@ pub const DRAFT: &str = "wal/draft";
 /// The most trimmed segments that are kept for reuse. A trim frees several at once, while the log
 /// needs them one at a time.
 const RECYCLED_MAX: usize = 8;
+/// The newest of them is reused first, so that a steady log overwrites as few files as it can. One that
+/// is this many segments behind the end goes first, so that its old records do not stay for ever.
+const RECYCLED_AGE_MAX: u32 = 256;
 
 /// For each segment, the digest of the last flush before it. A trim saves this in the manifest, so
 /// that a scan can start at that segment.
@@ -88,7 +91,10 @@ impl WalPreallocator {
         }
         pool.poison_on_error(|| {
             let disk = &pool.disk;
-            if let Some(&old) = pool.trimmed()?.first() {
+            let trimmed = pool.trimmed()?;
+            let stale =
+                trimmed.first().filter(|&&it| listed_end.saturating_sub(it) > RECYCLED_AGE_MAX);
+            if let Some(&old) = stale.or(trimmed.last()) {
                 disk.rename(&segment::path(old), SPARE)?;
                 let file = disk.open(SPARE)?;
                 file.resize(pool.segment_bytes)?;

@@ -130,6 +130,20 @@ fn a_log_that_is_trimmed_as_it_goes_stays_small() {
 }
 
 #[test]
+fn a_steady_log_leaves_alone_the_segments_that_a_peak_left_for_reuse() {
+    let (disk, mut flushed) = filled(100);
+    let mut wal = open(&disk).unwrap();
+    for seed in 0..100 {
+        wal.preallocator().trim(flushed[flushed.len() - 10].0).unwrap();
+        wal.preallocator().preallocate().unwrap();
+        flush(&mut wal, &[noise(seed, 600)], &mut flushed).unwrap();
+    }
+    let untouched = |number| disk.files().iter().any(|(path, _)| *path == segment(number));
+    assert!((0..4).all(untouched), "{:?}", disk.files());
+    assert!(replay(&wal).ends_with(&flushed[flushed.len() - 10..]));
+}
+
+#[test]
 fn a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse() {
     let (disk, flushed) = filled(41);
     let wal = open(&disk).unwrap();
