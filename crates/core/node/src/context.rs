@@ -19,7 +19,7 @@ use crate::shard::LeaderRoutes;
 use crate::state::{
     CatchUpBudget, DiskTrust, Limits, LogFill, LogGauge, PeerHealth, ScanBudget, returned_groups,
 };
-use crate::wal::{LOG_BYTES_PER_STATE_BYTE, REWRITE_AGE, REWRITE_SIZES, WalLocation, WorkerWal};
+use crate::wal::{LOG_BYTES_PER_ROW_BYTE, REWRITE_AGE, REWRITE_SIZES, WalLocation, WorkerWal};
 use crate::{
     Caller, Effect, Envelope, Input, LocalEnvelope, LocalReplicaStatus, NodeConfig, Now,
     RewriteRoom, TICK, TransferStats, WorkerId, WorkerStatus,
@@ -310,9 +310,9 @@ impl Context<'_> {
         age as f64 > REWRITE_AGE * self.usual_log_bytes(0) && age > (REWRITE_SIZES * bytes) as u64
     }
 
-    /// How many bytes of log to keep while nobody is behind, for a group with a state of this size.
-    pub fn usual_log_bytes(&self, state_bytes: u64) -> f64 {
-        let bytes = self.state.config.usual_log_bytes.max(LOG_BYTES_PER_STATE_BYTE * state_bytes);
+    /// How many bytes of log to keep while nobody is behind, for a group with rows of this size.
+    pub fn usual_log_bytes(&self, row_bytes: u64) -> f64 {
+        let bytes = self.state.config.usual_log_bytes.max(LOG_BYTES_PER_ROW_BYTE * row_bytes);
         self.log_budget().min(bytes as f64)
     }
 

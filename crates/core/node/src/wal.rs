@@ -29,9 +29,10 @@ pub(crate) const REWRITE_AGE: f64 = 0.5;
 /// It must also have written this many times the record's size, or two large records would each make the
 /// other old.
 pub(crate) const REWRITE_SIZES: usize = 4;
-/// A group may use this many times its state's size of the WAL, within the budget. So a checkpoint of
+/// A group may use this many times its rows' size of the WAL, within the budget. So a checkpoint of
 /// a large group writes no more than the log has since the last, even if every row has changed.
-pub(crate) const LOG_BYTES_PER_STATE_BYTE: u64 = 4;
+/// Request IDs do not count: each is written once, however far apart the checkpoints are.
+pub(crate) const LOG_BYTES_PER_ROW_BYTE: u64 = 4;
 /// A flush is padded to the end of a sector. A wider gap between two chunks takes no room.
 const PADDING_BYTES_MAX: u64 = 4096;
 /// Each record begins with its length and its CRC-32C.

@@ -103,6 +103,7 @@ pub(crate) struct RaftGroup {
     checkpoint_index: u64,
     /// See [`Self::set_state_bytes`].
     state_bytes: u64,
+    row_bytes: u64,
     /// See [`Self::is_log_uncounted`].
     is_log_uncounted: bool,
     /// The WAL position before which we need nothing, apart from reads under way.
@@ -189,6 +190,7 @@ impl RaftGroup {
             applies_only_synced: false,
             checkpoint_index: checkpoint_index.0,
             state_bytes: 0,
+            row_bytes: 0,
             is_log_uncounted: false,
             needs_from: WalPosition(0),
             replicated_to_all: 0,

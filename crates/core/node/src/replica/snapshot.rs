@@ -58,9 +58,9 @@ impl RaftGroup {
         self.raft.mut_store().state = state;
     }
 
-    /// Sets the size of the Raft group's state, which is sent with each snapshot.
-    pub fn set_state_bytes(&mut self, bytes: usize) {
-        self.state_bytes = bytes as u64;
+    /// Sets the size of the Raft group's state, which is sent with each snapshot, and of the request IDs in it.
+    pub fn set_state_bytes(&mut self, bytes: usize, id_bytes: usize) {
+        (self.state_bytes, self.row_bytes) = (bytes as u64, bytes.saturating_sub(id_bytes) as u64);
     }
 
     /// Commits up to an entry that a restoring peer knows to be committed. The peer needs a

@@ -70,7 +70,7 @@ impl RaftGroup {
 
     /// The size of the WAL that this group's checkpoints and trimming aim for.
     pub fn usual_log_bytes(&self, cx: &Context) -> f64 {
-        cx.usual_log_bytes(self.state_bytes)
+        cx.usual_log_bytes(self.row_bytes)
     }
 
     /// Keeps the entries from `index` on, because a restart reads them back for a backup or a standby.

@@ -19,6 +19,7 @@ use kore_partition::{CheckpointSlice, RaftGroupState, rare};
 use rand::Rng;
 
 use super::checkpoint_plan::{FileSizes, SegmentPlan};
+use super::checkpoint_turns::CheckpointTurns;
 use super::cut::HeldCut;
 use super::tier::SavedLists;
 use crate::context::Context;
@@ -27,9 +28,9 @@ use crate::replica::RaftGroup;
 use crate::state::LogFill;
 use crate::{CheckpointTask, Effect, RewriteRoom, WorkerId};
 
-/// A checkpoint is due when the log has grown by this fraction of its [`log_span`] since the first entry
-/// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that
-/// groups do not fall due together.
+/// A checkpoint is due when the log has grown by up to about this fraction of its [`log_span`] since the first
+/// entry that no checkpoint covers, or after `DUE_AFTER`. The first is drawn at random, and later ones
+/// take [turns](CheckpointTurns), so that groups do not fall due together.
 const DUE_AGE: Range<f64> = 0.25..0.5;
 /// A log that may grow needs no margin for a late checkpoint, so checkpoints wait this much longer. They are
 /// then still due before entries go, and a row that changes every second is written less often.
@@ -83,6 +84,7 @@ pub(super) struct CheckpointScheduler {
     retry_at: Option<Instant>,
     progress: Option<InProgress>,
     due_age: f64,
+    turns: CheckpointTurns,
     due_at: Instant,
     /// See [`Self::make_urgent`].
     holds_up_replica: bool,
@@ -137,6 +139,7 @@ impl CheckpointScheduler {
             retry_at: None,
             progress: None,
             due_age: cx.state.rng.random_range(DUE_AGE),
+            turns: CheckpointTurns::default(),
             due_at: cx.now.instant + cx.state.rng.random_range(DUE_AFTER),
             holds_up_replica: false,
             saved_at: cx.now.instant,
@@ -415,7 +418,13 @@ impl CheckpointScheduler {
             }
             false => (self.growth_max, self.overhead),
         };
+        raft.set_checkpoint_index(index);
+        let saved_to = cx.state.wal.total_bytes() as f64 - raft.logged_since_checkpoint(cx);
+        let (period, seed) = (DUE_AGE.end * log_span(raft, cx), cx.state.config.seed);
+        let wait = self.turns.next(state.id(), seed, saved_to, period);
         *self = Self {
+            due_age: DUE_AGE.end * wait,
+            turns: self.turns,
             pinned_until: self.pinned_until,
             fetched_until: self.fetched_until,
             kept_until: self.kept_until,
@@ -424,7 +433,6 @@ impl CheckpointScheduler {
             cut: self.cut.take(),
             ..next
         };
-        raft.set_checkpoint_index(index);
         raft.truncate_to_checkpoint(cx);
         progress.tier_lists.announce(cx.effects);
     }

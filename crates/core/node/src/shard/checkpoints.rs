@@ -72,7 +72,8 @@ impl RaftGroupReplica {
         if self.raft.has_diverged() {
             return;
         }
-        self.raft.set_state_bytes(self.applier.state.bytes());
+        self.raft
+            .set_state_bytes(self.applier.state.bytes(), self.applier.state.request_id_bytes());
         self.raft.send_summaries(self.applier.state.start_offsets(), cx);
         self.raft.report_if_needed(cx);
         self.skip_entries_without_room(cx);

@@ -23,6 +23,7 @@ mod applier;
 mod backup_log;
 mod checkpoint_plan;
 mod checkpoint_scheduler;
+mod checkpoint_turns;
 mod checkpoints;
 mod cut;
 mod defragmenter;
