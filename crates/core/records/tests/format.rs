@@ -3,7 +3,10 @@
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::records as kafka;
 use kore_model::{Event, Header, Offset, Timestamp};
-use kore_records::{DecodeError, Record, RecordBatch, decode, encode, encoded_len};
+use kore_records::{
+    Compacted, DecodeError, Record, RecordBatch, decode, encode, encode_compacted, encoded_len,
+    read_deltas, write_deltas,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -114,6 +117,39 @@ proptest! {
         fix_checksum(&mut bytes);
         prop_assert!(decode(bytes.clone().into()).count() < bytes.len());
     }
+}
+
+proptest! {
+    #[test]
+    fn deltas_give_back_the_very_bytes_and_damaged_ones_no_other_event(
+        run in vec((events(), any::<u64>()), 1..4),
+        (at, flipped) in (any::<Index>(), 1..=u8::MAX),
+    ) {
+        let mut first = 7;
+        let batches = Vec::from_iter(run.iter().map(|(events, time)| {
+            first += events.len() as u64;
+            encoded(first - events.len() as u64, *time, events)
+        }));
+        let (mut deltas, mut read) = (Vec::new(), Vec::new());
+        write_deltas(batches.iter().map(|it| &it[..]), &mut deltas).unwrap();
+        read_deltas(&deltas, Offset(7), &mut read).unwrap();
+        prop_assert_eq!(&read, &batches.concat());
+
+        *at.get_mut(&mut deltas) ^= flipped;
+        let mut damaged = Vec::new();
+        if read_deltas(&deltas, Offset(7), &mut damaged).is_some() && damaged != read {
+            prop_assert!(decoded(damaged).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_compacted_record_batch_has_no_deltas() {
+    let (time, mut bytes) = (Timestamp(5), Vec::new());
+    let compacted = Compacted { clean_to: Offset(9), is_purged: false, tombstones_since: None };
+    let record = Record { offset: Offset(0), time, event: Event::new("key", "value") };
+    encode_compacted(Offset(0)..Offset(1), time, compacted, &[record], &mut bytes);
+    assert_eq!(write_deltas([&bytes[..]], &mut Vec::new()), None);
 }
 
 #[test]

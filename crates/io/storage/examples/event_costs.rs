@@ -1,7 +1,9 @@
 //! Puts one node's events of the main job through the store on a real disk, and prints what each costs
 //! in CPU time and at the device. See `journal/event-costs.md`.
 //!
-//! `cargo run --release -p kore-storage --example event_costs -- SECONDS KEPT_MIB`
+//! `cargo run --release -p kore-storage --example event_costs -- SECONDS KEPT_MIB LABEL_BYTES`
+//!
+//! The job's values begin with a label of 28 bytes, and are random after that. With 0 they are all random.
 //!
 //! Time is simulated, so the counts repeat. They are those of the whole device of `TMPDIR`.
 
@@ -32,8 +34,8 @@ static ALLOCATOR: kore_heap::Allocator = kore_heap::Allocator;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let numbers = std::env::args().skip(1).map(|argument| argument.parse::<u64>());
-    let [seconds, kept_mib] = numbers.collect::<Result<Vec<_>, _>>()?[..] else {
-        return Err("give the seconds to simulate, and the MiB that a partition keeps".into());
+    let [seconds, kept_mib, label_bytes] = numbers.collect::<Result<Vec<_>, _>>()?[..] else {
+        return Err("give the seconds, the MiB that a partition keeps, and 0 or 28".into());
     };
     let root = tempfile::tempdir()?;
     let disk = Arc::new(RealDisk::open(root.path())?);
@@ -41,7 +43,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     store.reuse_files();
     let retention = Retention { bytes: Some(kept_mib << 20), ..Retention::default() };
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-    let mut noise = vec![0; 1 << 20];
+    let mut noise = vec![0; 256 << 20];
     rng.fill(&mut noise[..]);
     let (noise, mut other_work) = (Bytes::from(noise), vec![0_u8; 2 << 20]);
 
@@ -59,7 +61,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let is_hot = rng.random_bool(0.3);
             let merchant = if is_hot { 0 } else { 100_000_f64.powf(rng.random()) as usize };
             let at = rng.random_range(0..noise.len() - 300);
-            let value = Bytes::copy_from_slice(&noise[at..at + 300]);
+            let mut value = noise[at..at + 300].to_vec();
+            let partitions = [at % 512, at / 512 % 512, merchant * 197 % PARTITIONS];
+            let label = label(now * 1000 + rng.random_range(0..3000), partitions);
+            value.iter_mut().zip(label).take(label_bytes as usize).for_each(|(to, it)| *to = it);
             let event = Event::new(format!("merchant-{merchant}"), value);
             published.entry(merchant * 197 % PARTITIONS).or_default().push(event);
         }
@@ -103,6 +108,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
     }
 
+    (0..PARTITIONS as u32).try_for_each(|it| store.sync(STREAM, PartitionId(it)))?;
     let events = (seconds * 1000) as usize * EVENTS_PER_MILLISECOND;
     let [append, tail, flush, sync, delete] = times.map(|it| it.as_nanos() / events as u128);
     let all = append + tail + flush + sync + delete;
@@ -110,6 +116,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         "ns an event: append {append}, tail {tail}, flush {flush}, sync {sync}, \
          retention {delete}, all {all}"
     );
+    let io = std::fs::read_to_string("/proc/self/io")?;
+    let written = io.lines().find_map(|it| it.strip_prefix("wchar: ")).unwrap_or_default();
+    let all_events = (2 * events) as f64;
+    println!("bytes an event: to files {:.1}", written.parse::<f64>()? / all_events);
     if let Some((before, after)) = before.zip(device_counts(root.path())) {
         let [writes, written, freed, flushes] = [4, 6, 13, 15].map(|at| after[at] - before[at]);
         let [written, freed] = [written, freed].map(|sectors| 512 * sectors / events as u64);
@@ -120,6 +130,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         );
     }
     Ok(())
+}
+
+/// As in `kore bench orders`: the run, the update's start in microseconds, and three partitions.
+fn label(start: u64, partitions: [usize; 3]) -> impl Iterator<Item = u8> {
+    let numbers = [0x5d3a_9c0e_41b7_f268, start].into_iter().flat_map(u64::to_be_bytes);
+    numbers.chain(partitions.into_iter().flat_map(|it| (it as u32).to_be_bytes()))
 }
 
 /// The kernel's statistics of the block device that has `path`, if there is one.
