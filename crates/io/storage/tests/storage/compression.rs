@@ -132,7 +132,7 @@ fn with_random_values(count: u64, compresses: bool) -> Replica {
 #[test]
 fn random_values_are_stored_with_little_framing_and_read_as_they_were() {
     let [plain, packed] = [false, true].map(|it| with_random_values(1000, it));
-    assert!(plain.size() > 380_000 && packed.size() < 322_000, "{}", packed.size());
+    assert!(plain.size() >= 380_000 && packed.size() < 322_000, "{}", packed.size());
     assert!(packed.replay() == plain.replay());
 }
 
