@@ -28,9 +28,10 @@ use crate::replica::RaftGroup;
 use crate::state::LogFill;
 use crate::{CheckpointTask, Effect, RewriteRoom, WorkerId};
 
-/// A checkpoint is due when the log has grown by up to about this fraction of its [`log_span`] since the first
-/// entry that no checkpoint covers, or after `DUE_AFTER`. The first is drawn at random, and later ones
-/// take [turns](CheckpointTurns), so that groups do not fall due together.
+/// A checkpoint is due when the log has grown by this fraction of its [`log_span`] since the first entry
+/// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that
+/// groups do not fall due together. Where the log may grow, they take [turns](CheckpointTurns) instead,
+/// which are the most of this apart.
 const DUE_AGE: Range<f64> = 0.25..0.5;
 /// A log that may grow needs no margin for a late checkpoint, so checkpoints wait this much longer. They are
 /// then still due before entries go, and a row that changes every second is written less often.
@@ -421,9 +422,10 @@ impl CheckpointScheduler {
         raft.set_checkpoint_index(index);
         let saved_to = cx.state.wal.total_bytes() as f64 - raft.logged_since_checkpoint(cx);
         let (period, seed) = (DUE_AGE.end * log_span(raft, cx), cx.state.config.seed);
-        let wait = self.turns.next(state.id(), seed, saved_to, period);
+        let turn = DUE_AGE.end * self.turns.next(state.id(), seed, saved_to, period);
+        let may_grow = cx.log_budget() > log_span(raft, cx);
         *self = Self {
-            due_age: DUE_AGE.end * wait,
+            due_age: if may_grow { turn } else { next.due_age },
             turns: self.turns,
             pinned_until: self.pinned_until,
             fetched_until: self.fetched_until,
