@@ -6,7 +6,7 @@
 //! - Unpacking gives the very bytes that were packed. So replicas may pack different runs, or none,
 //!   and still serve the same bytes.
 //! - A compressed bundle is a packed record batch too, from its append on.
-//! - Events that zstd hardly shrinks are packed as deltas, which only leave out what repeats.
+//! - A record batch that zstd hardly shrinks may be packed by itself as deltas, which leave out what repeats.
 //! - A packed record batch never leaves the store.
 //!
 //! See `journal/compression.md` and `journal/bytes-on-disk.md`.
@@ -26,8 +26,6 @@ const RUN: u8 = 0;
 const BUNDLE: u8 = 1;
 /// The first byte of a body that is [deltas](kore_records::write_deltas) of whole record batches.
 const DELTAS: u8 = 2;
-/// Damage costs a whole run, and deltas gain little from a longer one than this.
-pub const DELTA_RUN_BYTES: usize = 16 << 10;
 /// A run is packed as deltas if that leaves at most this much of it.
 const DELTAS_PERCENT_MAX: usize = 98;
 /// A shorter run could hardly pay for another header.

@@ -20,7 +20,7 @@ use super::consistency::{CompactedSegment, is_stale};
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, FileId, SegmentOrigin, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
-use super::packing::{DELTA_RUN_BYTES, Packer, pack_deltas, unpack, unpacked_headers};
+use super::packing::{Packer, pack_deltas, unpack, unpacked_headers};
 use super::record_set::{RecordBatchRef, batches_in};
 use super::salt::Salt;
 use super::salvage::{LocatedBatch, valid_batches};
@@ -84,13 +84,14 @@ impl OpenState {
         };
         let packed =
             limits.compresses.then(|| self.packer.pack(run, out, limits.is_copy)).flatten();
-        let mut left = packed.inspect(|it| note_stored(it, out)).map_or(run, |_| &[]);
-        while let Some(part @ [_, ..]) = left.split_off(..run_len(left, DELTA_RUN_BYTES)) {
-            let packed = limits.compresses.then(|| pack_deltas(part, out)).flatten();
-            for plain in packed.inspect(|it| note_stored(it, out)).map_or(part, |_| &[]) {
-                out.extend_from_slice(plain.bytes);
-                note_stored(&plain.batch, out);
+        for it in packed.inspect(|it| note_stored(it, out)).map_or(run, |_| &[]) {
+            // Deltas between record batches would save more, but damage to one would then cost others.
+            let may_gain = limits.compresses && it.batch.count > 1;
+            let packed = may_gain.then(|| pack_deltas(&[*it], out)).flatten();
+            if packed.is_none() {
+                out.extend_from_slice(it.bytes);
             }
+            note_stored(&packed.unwrap_or(it.batch), out);
         }
         summary.bytes = bytes + (out.len() - before) as u64;
     }

@@ -119,12 +119,13 @@ fn json_shrinks_though_each_record_batch_has_one_event() {
     assert!(packed.size() < on_disk && on_disk < plain.size() / 7, "{on_disk} of {}", plain.size());
 }
 
-/// One event with a random value of 300 bytes in each record batch, with extents of the usual size.
+/// Twenty events with random values of 300 bytes in each record batch, with extents of the usual size.
 fn with_random_values(count: u64, compresses: bool) -> Replica {
     let config = EventStoreConfig { compresses, ..Default::default() };
     let replica = Replica::with_config(MemoryDisk::new(), config);
-    for nth in 0..count {
-        replica.append(nth, &[Event::new(format!("merchant-{}", nth % 3), noise(nth, 300))]);
+    let event = |nth| Event::new(format!("a-rather-busy-merchant-{}", nth % 3), noise(nth, 300));
+    for first in (0..count).step_by(20) {
+        replica.append(first, &Vec::from_iter((first..first + 20).map(event)));
     }
     replica.restart(compresses)
 }
@@ -132,12 +133,12 @@ fn with_random_values(count: u64, compresses: bool) -> Replica {
 #[test]
 fn random_values_are_stored_with_little_framing_and_read_as_they_were() {
     let [plain, packed] = [false, true].map(|it| with_random_values(1000, it));
-    assert!(plain.size() >= 380_000 && packed.size() < 322_000, "{}", packed.size());
+    assert!(plain.size() > 335_000 && packed.size() < 320_000, "{}", packed.size());
     assert!(packed.replay() == plain.replay());
 }
 
 #[test]
-fn damage_to_random_values_costs_a_short_run_and_is_never_served() {
+fn damage_to_random_values_costs_one_record_batch_and_is_never_served() {
     let [plain, packed] = [false, true].map(|it| with_random_values(1000, it));
     let (path, size) = packed.disk.files().into_iter().next().unwrap();
     packed.disk.open(&path).unwrap().write_at(size - packed.size() / 2, b"x!").unwrap();
@@ -145,7 +146,7 @@ fn damage_to_random_values_costs_a_short_run_and_is_never_served() {
     let lost = (0..1000).filter(|&from| {
         packed.read(from, 0).inspect(|it| assert_eq!(*it, plain.read(from, 0).unwrap())).is_none()
     });
-    assert!((1..50).contains(&lost.count()));
+    assert_eq!(lost.count(), 20);
 }
 
 #[test]
