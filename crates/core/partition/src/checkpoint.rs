@@ -29,7 +29,7 @@ use crate::intent::Intent;
 use crate::intent_ring::Intents;
 use crate::locks::{Lock, LockMode, LockTarget};
 use crate::record_ring::Records;
-use crate::request_ids::RequestIdDelta;
+use crate::request_ids::{OutcomeRun, RequestIdDelta};
 use crate::table::{Expiry, RowRef, RowRun, Table, TableDelta};
 use crate::time::Timeline;
 use crate::{
@@ -90,6 +90,8 @@ pub(crate) enum Item<'a> {
     ExactFrom(LogIndex),
     /// A [`RowRun`].
     Rows(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// A [packed](OutcomeRun::pack) run of request IDs.
+    Outcomes(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -114,7 +116,7 @@ pub fn item_sizes(mut block: &[u8]) -> impl Iterator<Item = (&'static str, usize
         let kind = match item {
             Item::Row(..) | Item::Rows(..) => "rows",
             Item::Tombstone(..) | Item::Expired(..) => "tombstones",
-            Item::RequestId(_) => "request IDs",
+            Item::RequestId(_) | Item::Outcomes(_) => "request IDs",
             Item::Intent(..) | Item::Lock(..) | Item::TtlStart(..) => "intents",
             Item::TxnRecord(..) | Item::CommitTime(..) => "records",
             _ => "other",
@@ -209,6 +211,8 @@ impl CheckpointSlice {
             run.write(row, block);
             let len = padded_varint(block.len() - *start);
             block[*start - RUN_LENGTH_BYTES..*start].copy_from_slice(&len);
+        } else if let Item::RequestId(RequestIdDelta::Outcomes(run)) = item {
+            Item::Outcomes(&run.pack()).write(block);
         } else {
             item.write(block);
         }
@@ -371,7 +375,7 @@ impl CheckpointLoader {
         while !block.is_empty() {
             let (item, rest): (Item, _) = postcard::take_from_bytes(block)?;
             let item_len = std::mem::replace(&mut block, rest).len() - rest.len();
-            if !matches!(item, Item::Rows(..)) {
+            if !matches!(item, Item::Rows(..) | Item::Outcomes(_)) {
                 sizes.plain += item.plain_len().unwrap_or(item_len);
             }
             self.is_complete = matches!(&item, Item::End(end) if end.index >= self.exact_from);
@@ -391,6 +395,11 @@ impl CheckpointLoader {
                 Item::Tombstone(table, key) => load(table, TableDelta::Tombstone(key)),
                 Item::Expired(table, last) => load(table, TableDelta::Expired(last)),
                 Item::RequestId(change) => state.request_ids.load(change, segment),
+                Item::Outcomes(packed) => {
+                    let run = OutcomeRun::unpack(packed).ok_or(MALFORMED)?;
+                    sizes.plain += run.plain_len();
+                    state.request_ids.load(RequestIdDelta::Outcomes(run), segment);
+                }
                 Item::Segment(id) => state.segments.push(id),
                 Item::ExactFrom(index) => {
                     self.exact_from = index;

@@ -23,8 +23,8 @@ use kore_model::{AbortReason, FinalOutcome, FoundState, GeneratedId, Timestamp, 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub(crate) use self::saving::RequestIdDelta;
 use self::saving::SegmentContents;
+pub(crate) use self::saving::{OutcomeRun, RequestIdDelta};
 use crate::first_sends::FirstSends;
 use crate::hash_index::HashIndex;
 use crate::prefetch::prefetch_bytes;

@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use kore_model::{Delta, Timestamp};
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::{BucketKey, Digest, Fingerprint, PackedOutcome, RequestIds, StoredOutcome};
 use crate::checkpoint_segments::SegmentId;
@@ -36,6 +35,7 @@ pub(crate) enum RequestIdDelta<'a> {
         key: BucketKey,
         until: Timestamp,
     },
+    /// It is written [packed](OutcomeRun::pack), as an item of its own.
     Outcomes(OutcomeRun<'a>),
 }
 
@@ -45,7 +45,6 @@ pub(crate) struct OutcomeRun<'a> {
     key: BucketKey,
     until: Timestamp,
     is_chosen: bool,
-    #[serde(serialize_with = "write_outcomes", deserialize_with = "read_outcomes")]
     pub outcomes: Cow<'a, [StoredOutcome]>,
 }
 
@@ -63,43 +62,41 @@ impl OutcomeRun<'_> {
         let fixed = size_of::<Digest>() + size_of::<Fingerprint>() + 1;
         self.outcomes.iter().map(|it| fixed + it.outcome.len()).sum()
     }
-}
 
-/// A generated ID begins with its time and its partition, and an outcome has mostly tags and the high
-/// bytes of numbers. So both are written as deltas.
-fn write_outcomes<S: Serializer>(all: &[StoredOutcome], to: S) -> Result<S::Ok, S::Error> {
-    let (mut starts, mut outcomes) = (Delta::default(), Delta::default());
-    let mut out = Vec::with_capacity(RUN_BYTES);
-    for StoredOutcome { digest, fingerprint, outcome } in all {
-        starts.write(&digest[..ID_START_BYTES], &mut out);
-        out.extend_from_slice(&digest[ID_START_BYTES..]);
-        out.extend_from_slice(fingerprint);
-        outcome.len().write(&mut out);
-        outcomes.write(outcome, &mut out);
+    /// The form that checkpoints have. A generated ID begins with its time and its partition, and an
+    /// outcome has mostly tags and the high bytes of numbers. So both are written as deltas.
+    pub fn pack(&self) -> Vec<u8> {
+        let (mut starts, mut outcomes) = (Delta::default(), Delta::default());
+        let mut out = Vec::with_capacity(RUN_BYTES);
+        ((self.key.0, self.until), self.is_chosen).write(&mut out);
+        for StoredOutcome { digest, fingerprint, outcome } in &*self.outcomes {
+            starts.write(&digest[..ID_START_BYTES], &mut out);
+            out.extend_from_slice(&digest[ID_START_BYTES..]);
+            out.extend_from_slice(fingerprint);
+            outcome.len().write(&mut out);
+            outcomes.write(outcome, &mut out);
+        }
+        out
     }
-    to.serialize_bytes(&out)
-}
 
-fn read_outcomes<'de, 'a, D: Deserializer<'de>>(
-    from: D,
-) -> Result<Cow<'a, [StoredOutcome]>, D::Error> {
-    let (mut starts, mut outcomes) = (Delta::default(), Delta::default());
-    let mut read_one = |from: &mut Reader| {
-        let mut digest = Digest::default();
-        digest[..ID_START_BYTES].copy_from_slice(starts.read(ID_START_BYTES, &mut from.0)?.0);
-        let end = &mut digest[ID_START_BYTES..];
-        end.copy_from_slice(from.0.split_off(..end.len())?);
-        let fingerprint = from.0.split_off(..size_of::<Fingerprint>())?.try_into().ok()?;
-        let (start, rest) = outcomes.read(from.read()?, &mut from.0)?;
-        let mut outcome = PackedOutcome::with_capacity(start.len() + rest.len());
-        [start, rest].iter().for_each(|it| outcome.extend_from_slice(it));
-        Some(StoredOutcome { digest, fingerprint, outcome })
-    };
-    let (mut from, mut all) = (Reader(<&serde_bytes::Bytes>::deserialize(from)?), Vec::new());
-    while !from.0.is_empty() {
-        all.push(read_one(&mut from).ok_or_else(|| D::Error::custom("a malformed request ID"))?);
+    /// Returns `None` if the bytes are malformed.
+    pub fn unpack(bytes: &[u8]) -> Option<Self> {
+        let (mut starts, mut outcomes) = (Delta::default(), Delta::default());
+        let (mut from, mut all) = (Reader(bytes), Vec::new());
+        let ((key, until), is_chosen) = from.read()?;
+        while !from.0.is_empty() {
+            let mut digest = Digest::default();
+            let (start, end) = digest.split_at_mut(ID_START_BYTES);
+            start.copy_from_slice(starts.read(start.len(), &mut from.0)?.0);
+            end.copy_from_slice(from.0.split_off(..end.len())?);
+            let fingerprint = from.0.split_off(..size_of::<Fingerprint>())?.try_into().ok()?;
+            let (start, rest) = outcomes.read(from.read()?, &mut from.0)?;
+            let mut outcome = PackedOutcome::with_capacity(start.len() + rest.len());
+            [start, rest].iter().for_each(|it| outcome.extend_from_slice(it));
+            all.push(StoredOutcome { digest, fingerprint, outcome });
+        }
+        Some(Self { key: BucketKey(key), until, is_chosen, outcomes: all.into() })
     }
-    Ok(all.into())
 }
 
 impl SegmentContents {
