@@ -7,11 +7,11 @@ use bytes::Bytes;
 use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId};
 use kore_model::CheckpointTarget::{BaseDropping, NewBase, NewSegment};
 use kore_model::{
-    AbortReason, Add, Event, EventLogId, Layout, NodeId, Offset, PartitionId, RaftGroupId,
-    StreamId, StreamPartition, TableId, Term, Timestamp,
+    AbortReason, Add, Event, EventLogId, GeneratedId, Layout, NodeId, Offset, PartitionId,
+    RaftGroupId, StreamId, StreamPartition, TableId, Term, Timestamp,
 };
 use kore_partition::{
-    ApplyPosition, Attempt, BatchPart, ChangeRef, DecideCommand, Decision, EntryBuilder,
+    ApplyPosition, Attempt, BatchPart, ChangeRef, Decide, DecideCommand, Decision, EntryBuilder,
     ForgetCommand, IdLifetime, KeyRef, Participant, PrepareCommand, Priority, RaftGroupCommand,
     RaftGroupState, RequestIdPart, ResolveCommand, SessionId, SubBatch, SubBatchHeader, TimeBounds,
     Voter,
@@ -52,7 +52,33 @@ pub fn entries() -> Vec<String> {
         line("an entry", &entry),
         line("a sub-batch", sub_batch.bytes()),
         line("flat commands", &flat_commands()),
+        line("a checkpoint", &checkpoint()),
     ]
+}
+
+/// Runs of rows, of each kind of key, and of request IDs.
+fn checkpoint() -> Vec<u8> {
+    let (home, second) = (RaftGroupId(0), Duration::from_secs(1));
+    let mut state = RaftGroupState::new(home, Layout::new(1, None), second);
+    for (sequence, key) in (0..).zip(["order/0f", "order/1e", "order/abc", "order/xyz"]) {
+        let attempt = Attempt { home, term: Term(1), session: SessionId::HOME, sequence };
+        let (now, ttl) = (Timestamp(sequence), (sequence % 3 > 0).then_some(second));
+        let key = KeyRef { table: TableId(1), bytes: key.as_bytes() };
+        let parts = [(0, BatchPart::Write(key, ChangeRef::Put { value: b"value", ttl }))];
+        let lifetime = IdLifetime::Generated { created: now };
+        let digest = GeneratedId::new(now, PartitionId(0), sequence).0.to_be_bytes();
+        let id = Some(RequestIdPart { digest, fingerprint: [2; 8], lifetime });
+        let decide = RaftGroupCommand::Decide(Decide {
+            attempt,
+            priority: Priority { arrived: now, first: attempt },
+            sub_batch: SubBatch::new(SubBatchHeader { id, read_limit: None }, &parts),
+            votes: Ok(Default::default()),
+            participants: Default::default(),
+        });
+        let entry = EntryBuilder::new(&decide).finish(TimeBounds { earliest: now, latest: now });
+        state.apply(Term(1), &entry.into(), |_, _| {}).expect("the entry is valid");
+    }
+    state.unsaved_blocks().concat()
 }
 
 /// The commands of every batch, with none of their optional fields and with all.
@@ -118,6 +144,12 @@ pub fn files() -> kore_storage::Result<Vec<String>> {
         events.append(stream, partition, Offset(0), Timestamp(1), &[Event::new("key", "value")])?;
         events.sync(stream, partition)?;
     }
+    // zstd cannot shrink these enough, so they are packed as deltas.
+    let noise = |nth: u8| (0..12).flat_map(move |word| xxh3_64(&[nth, word]).to_le_bytes());
+    let event = |nth| Event::new("merchant-0123", Vec::from_iter(noise(nth)));
+    let (stream, similar) = (StreamId(3), Vec::from_iter((0..20).map(event)));
+    events.append(stream, partition, Offset(0), Timestamp(1), &similar)?;
+    events.sync(stream, partition)?;
 
     let mut paths = vec!["identity".to_owned()];
     for directory in ["wal", "checkpoints", "events"] {
