@@ -20,7 +20,7 @@ One size had three jobs. They are now apart.
 
 - **Followers keep what an absent replica lacks,** because one of them may lead by the time that it returns. A heartbeat's `index`, which Raft leaves unused, carries the index that all logs have reached. No layout changes.
 - **A backup or a standby reads entries from memory,** but a restart rebuilds those from the log. So the log keeps them from the oldest restore point that is still needed.
-- **A group's usual size is at least four times its state.** A checkpoint then comes after one to two states' worth of log. From a quarter of the limit on, a group is checkpointed exactly as before.
+- **A group's usual size is at least four times its state,** and [later](bytes-on-disk.md) only its rows. A checkpoint then comes after one to two states' worth of log. From a quarter of the limit on, a group is checkpointed exactly as before.
 - **Shrinking gives way to preallocation.** One thread does both, and frees a file by the megabyte, so a gigabyte would leave the log without spares for seconds. This is argued, not timed.
 
 ## Choosing the size
