@@ -31,7 +31,7 @@ The sizes of single items are sums from the formats. The last column is from the
 |---|---|---|--:|
 | a claim | 60 of value, 41 of key, 14 of tag, table, version, expiry and length | 60, 8 and 3 | |
 | a status | 200, 41, and 9 or 15 | 200, 8, and 3 to 5 | |
-| both rows | a status in 0.6 of the updates | in half | 259, 178 |
+| both rows | a status in 57% of the updates | in half | 259, 178 |
 | a request ID | 16 of ID, 8 of fingerprint, about 17 of receipt, 3 of lengths | about 11, 8, 9 and 1 | 43, 30 |
 | intents and records | | | 1.8, 1.4 |
 | tombstones | | | 0, 0 |
@@ -52,7 +52,7 @@ Checkpoints are for an update on one replica. The held log is the most that coul
 - **Runs.** A row leaves out the prefix that it shares with the one before, and has its version and expiry as steps. A suffix of digits and `a` to `f` takes half its length. Values are left alone.
   The smaller files also stay below the size that calls for a rewrite, which is the gain after 60 s. Waste is still judged by what the rows would take in full, or segments would begin too late.
 - **Turns.** A checkpoint was due at a random 35 to 70% of the log's usual size, but the ring had to hold the longest wait. Now each waits 70%, and the golden ratio spaces the groups.
-  A log that may not grow keeps the random draw, because it needs the margin.
+  A log that may not grow keeps the random draw, because it needs the margin. Turns were first tried there too, and a simulated story that depends on which entries a checkpoint covers then failed.
 - **The hot group's request IDs** made it count as a large group, which may keep four times its size of log. So the ring grew by half from second 35 on, while the other groups checkpointed as often as before.
 - **The newest trimmed segment is reused first.** The log used to rotate through all that a peak had left, up to 256 MiB. A test shows that it no longer does, and the gain on real nodes was not measured.
 
@@ -85,7 +85,7 @@ The commit "events: pack deltas across record batches", on the branch `rival/del
 
 ## What the model says
 
-With 192 MiB of spare and open segments beside the held log, 7.5 GB allowed about 87,000 updates a second. It now allows about 113,000, or 122,000 with the rival. These are sums: **no run on the disk has confirmed them.**
+With 192 MiB of spare and open segments beside the held log, 7.5 GB allowed about 91,000 updates a second. It now allows about 117,000, or 127,000 with the rival. These are sums: **no run on the disk has confirmed them.**
 
 ## What was not built
 
