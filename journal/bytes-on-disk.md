@@ -56,6 +56,8 @@ Checkpoints are for an update on one replica. The held log is the most that coul
 - **The hot group's request IDs** made it count as a large group, which may keep four times its size of log. So the ring grew by half from second 35 on, while the other groups checkpointed as often as before.
 - **The newest trimmed segment is reused first.** The log used to rotate through all that a peak had left, up to 256 MiB. A test shows that it no longer does, and the gain on real nodes was not measured.
 
+With `--log-mib 64`, checkpoints take 8,100 instructions for an update on three replicas, up from 5,400. Both counts include the meter's own reading of one node's blocks, which it no longer does there. The time was not measured.
+
 ## The log's usual size
 
 | usual size, MiB | held log, MiB | checkpoints, bytes for an update | both, in MB for half a minute |

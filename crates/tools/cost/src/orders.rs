@@ -120,7 +120,7 @@ impl Orders {
     }
 
     pub fn take_disk_bytes(&mut self) -> DiskBytes {
-        std::mem::take(&mut self.workers.disk_bytes)
+        self.workers.disk_bytes.replace(DiskBytes::default()).unwrap_or_default()
     }
 
     pub fn totals(&self) -> Totals {

@@ -53,8 +53,8 @@ pub struct Workers {
     now: Now,
     usage: Usage,
     effects: Vec<Effect>,
-    /// Of the first node.
-    pub disk_bytes: DiskBytes,
+    /// Of the first node, once they are asked for. Counting them takes instructions of Kore's own.
+    pub disk_bytes: Option<DiskBytes>,
 }
 
 struct Driver {
@@ -127,7 +127,7 @@ impl Workers {
             now: Now { instant: Instant(0), wall: Timestamp(0), is_synchronised: true },
             usage: Usage::default(),
             effects: Vec::new(),
-            disk_bytes: DiskBytes::default(),
+            disk_bytes: None,
         }
     }
 
@@ -210,8 +210,8 @@ impl Workers {
                 group,
                 task: CheckpointTask::Write { target, blocks, end_offsets, pause },
             } => {
-                if node == 0 {
-                    self.disk_bytes.count_slice(target, &blocks, end_offsets.is_some());
+                if let (0, Some(counts)) = (node, &mut self.disk_bytes) {
+                    counts.count_slice(target, &blocks, end_offsets.is_some());
                 }
                 self.drivers[at].pausing.push((self.now.instant + pause, group));
             }
@@ -233,9 +233,9 @@ impl Workers {
         self.drivers[at].inputs.push(Input::Written { position: WalPosition(log.end) });
         log.end += bytes;
         self.usage.log_bytes += bytes;
-        if node == 0 {
+        if let (0, Some(counts)) = (node, &mut self.disk_bytes) {
             let needed = self.drivers[..=SHARDS].iter().map(|it| it.needs_log_from).min();
-            let (counts, held) = (&mut self.disk_bytes, log.end - needed.unwrap_or(0));
+            let held = log.end - needed.unwrap_or(0);
             (counts.log, counts.held_log) = (counts.log + bytes, counts.held_log.max(held));
         }
         let (bytes, end) = (log.end - log.reported, WalPosition(log.end));
