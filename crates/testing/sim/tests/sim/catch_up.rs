@@ -14,15 +14,17 @@ use crate::lagging::{A_MOMENT, GROUP, LOG_BYTES, ROW_BYTES, ROWS, Story};
 fn one_pass_is_enough_while_writes_go_on() -> Judgement {
     let mut story = Story::with_b_far_behind()?;
     story.world.cluster.start(story.b);
-    story.write_until(Story::has_half)?;
+    story.write_until(|story| !story.chunks.borrow().is_empty())?;
     let segments = |story: &Story| {
         let paths = story.world.cluster[story.leader].disk.files().into_iter().map(|it| it.0);
         Vec::from_iter(paths.filter(|it| it.ends_with(".wal")))
     };
-    let at_half = segments(&story);
+    let (writes, at_first) = (story.writes, segments(&story));
+    story.write_until(Story::has_half)?;
     story.write_until(Story::b_is_whole)?;
 
-    assert!(at_half.iter().all(|it| !segments(&story).contains(it)), "the log never turned over");
+    assert!((story.writes - writes) * ROW_BYTES > LOG_BYTES as usize, "too little was written");
+    assert!(at_first.iter().all(|it| !segments(&story).contains(it)), "the log never turned over");
     assert_eq!(story.passes(), 1);
     story.b_can_stand_in()
 }
