@@ -52,7 +52,7 @@ Checkpoints are for an update on one replica. The held log is the most that coul
 - **Runs.** A row leaves out the prefix that it shares with the one before, and has its version and expiry as steps. A suffix of digits and `a` to `f` takes half its length. Values are left alone.
   The smaller files also stay below the size that calls for a rewrite, which is the gain after 60 s. Waste is still judged by what the rows would take in full, or segments would begin too late.
 - **Turns.** A checkpoint was due at a random 35 to 70% of the log's usual size, but the ring had to hold the longest wait. Now each waits 70%, and the golden ratio spaces the groups.
-  A log that may not grow keeps the random draw, because it needs the margin. Turns were first tried there too, and a simulated story that depends on which entries a checkpoint covers then failed.
+  A log that may not grow keeps the random draw, because it needs the margin.
 - **The hot group's request IDs** made it count as a large group, which may keep four times its size of log. So the ring grew by half from second 35 on, while the other groups checkpointed as often as before.
 - **The newest trimmed segment is reused first.** The log used to rotate through all that a peak had left, up to 256 MiB. A test shows that it no longer does, and the gain on real nodes was not measured.
 
@@ -81,9 +81,21 @@ The job's values begin with a label of 28 bytes, which has the run, a time and t
 Flushes and syncs took 0.55 to 0.68 µs for an event in all six runs, on a busy machine, so the difference in CPU was lost in the noise.
 
 **The last row is better, but it weakens a promise.** A flipped bit would cost a replica about 45 events, where a test holds it to one record batch. Compressed events already pay that, for 64 KiB.
-The commit "events: pack deltas across record batches", on the branch `rival/delta-runs`, has it. The format is the same, so either build reads the other's files.
+The commit "events: pack deltas across record batches", which is kept in the history, has it. The format is the same, so either build reads the other's files.
 
 **zstd is too slow for this.** At `--fast=1` it left 288 to 303 bytes of such events, at under 250 MB/s on a busy machine. That is over a microsecond for an event, on each replica.
+
+## A second reading
+
+It found no loss, and two costs that runs had left without a bound. Both need long keys that differ only at their ends, of which a row may take a 250th of its size.
+
+- **A slice was measured by its stored bytes,** so it could hold up its shard for that many times as long. Rows now count in full. The story `one_pass_is_enough_while_writes_go_on` then kept its first guard, which had been replaced by a weaker one.
+- **A file was rewritten by its stored size,** so a restart could load that many more old copies. It now counts as at least half of its rows in full.
+
+**`a_backlog_that_counted_towards_commits_is_never_dropped` failed when small logs took turns too, and Kore was right.** The story deletes one follower's checkpoint and kills the leader, while the other follower lacks entries 305 to 308.
+With turns, the deleted checkpoint had reached 306, so only the dead leader had two of the entries. Reads then waited. Two of 40 other seeds do the same without turns.
+
+A recycled segment may now keep its old bytes for 256 segments of log. Kore promises no deadline for that, and an idle node always kept them.
 
 ## What the model says
 

@@ -192,7 +192,8 @@ impl<'a> Item<'a> {
 }
 
 impl CheckpointSlice {
-    /// Appends the item, and returns the size of all the blocks.
+    /// Appends the item, and returns how much of its budget the slice has used. Rows count in full, because
+    /// the time to write or load one does not shrink with it.
     #[inline(always)]
     pub(crate) fn push(&mut self, item: &Item) -> usize {
         if self.blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
@@ -218,7 +219,7 @@ impl CheckpointSlice {
         }
         self.bytes += block.len() - before;
         self.plain_bytes += item.plain_len().unwrap_or(block.len() - before);
-        self.bytes
+        self.bytes.max(self.plain_bytes)
     }
 
     pub(crate) fn sizes(&self) -> BlockSizes {

@@ -314,3 +314,21 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_slice_takes_no_more_rows_for_their_keys_being_alike() {
+    let mut state = RaftGroupState::new(ID, Layout::new(512, None), WINDOW);
+    let now = Timestamp(1_000_000);
+    for sequence in 0..100 {
+        let key = RowKey { table: TableId(0), bytes: format!("{sequence:1000}").into() };
+        let (digest, lifetime) = (u128::from(sequence), IdLifetime::Generated { created: now });
+        let id = RequestIdPart { digest: digest.to_be_bytes(), fingerprint: [0; 8], lifetime };
+        let put = Mutation::Put { value: Bytes::new(), ttl: None };
+        let command = decide(sequence, BatchPart::Write((&key).into(), (&put).into()), id);
+        let entry = EntryBuilder::new(&command).finish(TimeBounds { earliest: now, latest: now });
+        state.apply(Term(1), &entry.into(), |_, _| {}).unwrap();
+    }
+    let slices = std::iter::repeat_with(|| state.checkpoint_slice(10_000));
+    let sizes = Vec::from_iter(slices.take_while(|it| !it.is_complete).map(|it| it.bytes));
+    assert!(sizes.len() >= 9 && sizes.iter().all(|&it| it < 2500), "{sizes:?}");
+}

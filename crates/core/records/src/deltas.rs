@@ -88,3 +88,20 @@ fn head_len(record: &[u8]) -> Option<usize> {
     varint::take(&mut rest)?;
     Some(record.len() - rest.len())
 }
+
+#[cfg(test)]
+mod tests {
+    use kore_model::Event;
+
+    use super::*;
+    use crate::{Compacted, Record, encode_compacted};
+
+    #[test]
+    fn a_compacted_record_batch_has_no_deltas() {
+        let (time, mut bytes) = (Timestamp(5), Vec::new());
+        let compacted = Compacted { clean_to: Offset(9), is_purged: false, tombstones_since: None };
+        let record = Record { offset: Offset(0), time, event: Event::new("key", "value") };
+        encode_compacted(Offset(0)..Offset(1), time, compacted, &[record], &mut bytes);
+        assert_eq!(write_deltas([&bytes[..]], &mut Vec::new()), None);
+    }
+}

@@ -4,8 +4,7 @@ use bytes::{Bytes, BytesMut};
 use kafka_protocol::records as kafka;
 use kore_model::{Event, Header, Offset, Timestamp};
 use kore_records::{
-    Compacted, DecodeError, Record, RecordBatch, decode, encode, encode_compacted, encoded_len,
-    read_deltas, write_deltas,
+    DecodeError, Record, RecordBatch, decode, encode, encoded_len, read_deltas, write_deltas,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -141,15 +140,6 @@ proptest! {
             prop_assert!(decoded(damaged).is_err());
         }
     }
-}
-
-#[test]
-fn a_compacted_record_batch_has_no_deltas() {
-    let (time, mut bytes) = (Timestamp(5), Vec::new());
-    let compacted = Compacted { clean_to: Offset(9), is_purged: false, tombstones_since: None };
-    let record = Record { offset: Offset(0), time, event: Event::new("key", "value") };
-    encode_compacted(Offset(0)..Offset(1), time, compacted, &[record], &mut bytes);
-    assert_eq!(write_deltas([&bytes[..]], &mut Vec::new()), None);
 }
 
 #[test]

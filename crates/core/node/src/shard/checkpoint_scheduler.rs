@@ -40,6 +40,9 @@ const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(
 /// A file is rewritten once it is this many times the size of the state. The factor is drawn for
 /// each file, because groups grow alike and would otherwise all be rewritten at once.
 const GROWTH_MAX: Range<f64> = 1.5..2.5;
+/// A file counts as no smaller than this fraction of its rows in full. Rows with long, alike keys take
+/// almost no room in it, but a restart needs the time and the memory to load each.
+const DENSITY_MAX: usize = 2;
 /// A node has its full *write load* when its log grows by this many bytes a second. See
 /// `journal/background-writes.md`.
 const BUSY_LOG_RATE: f64 = 100e6;
@@ -337,7 +340,8 @@ impl CheckpointScheduler {
         // A node that is short of disk rewrites its files before segments could be dropped.
         let waste = self.plain_bytes(state).saturating_sub(self.overhead + state_bytes);
         let waste = if cx.is_disk_scarce() { 0 } else { waste };
-        let sizes = FileSizes { bytes: self.file_bytes + padding, waste, bytes_max, slice };
+        let bytes = self.file_bytes.max(self.plain_bytes(state) / DENSITY_MAX) + padding;
+        let sizes = FileSizes { bytes, waste, bytes_max, slice };
         let may_append = !self.needs_new_file && !self.wastes_scarce_room(state, cx);
         let plan =
             may_append.then(|| SegmentPlan::new(state, sizes, self.may_rewrite(cx))).flatten();

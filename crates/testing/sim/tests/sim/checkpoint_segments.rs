@@ -131,3 +131,20 @@ fn deleted_lasting_rows_stay_deleted_through_drops_backups_and_power_cuts() -> J
     }
     story.world.recover_and_judge()
 }
+
+/// A hundred such rows take about 100 KB of memory, and under 2 KB of a checkpoint.
+#[test]
+fn old_copies_of_rows_with_long_and_alike_keys_do_not_pile_up() -> Judgement {
+    let mut story = Story::shaped(Shape { slice_bytes: 40_000, ..Story::shape(1) }, 0)?;
+    for round in 0..1000 {
+        let keys = (0..10).map(|nth| Key::new(TABLE, format!("{:1000}", round % 10 * 10 + nth)));
+        let name = story.world.history.next_id().label(0);
+        let batch = Batch::new().with_id(RequestId::undated(name, FOR_EVER));
+        let batch = keys.fold(batch, |batch, key| batch.put(key, ""));
+        let response = story.world.call(Request::Batch(batch), CALL_TIMEOUT)?;
+        assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
+        let (bytes, state) = (story.checkpoint_bytes(story.b), story.replica(story.b).bytes);
+        assert!(round < 100 || bytes < state, "the file has {bytes} bytes, and the state {state}");
+    }
+    Ok(())
+}
