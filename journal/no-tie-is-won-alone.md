@@ -31,8 +31,10 @@ The others are argued.
 ## The price, and what is left
 
 - The winning side waits about one more round of heartbeats. If each side would win, both wait for a third node or an operator.
-- The agreed lead is not saved. A process that restarts in a tie goes by its newest lead, and may then have to wait.
-- A machine that boots in a tie of under a second may copy the first time that it hears, and so decide it. The model shows keys late by under a second then, as the manual allows. If the tie came from a jump, keys could end that much early. That is argued.
+- At first the agreed lead was not saved. A process that restarted in a tie took its own pause for a lead, and the cluster waited for an operator. It is now in the log beside the time, and 2,000 runs with restarts all end by themselves.
+- A machine that booted in a tie of under a second copied the first time that it heard, and so decided the tie. We had only argued that. With a monotonic clock that jumped by 0.3 to 0.9 s, keys ended early by as much in a quarter of the model's runs.
+  A node that lacks the time now waits to hear all its neighbours, for at most half a second. Its own wall clock then decides. That also ended the keys that were shown late, which the model had excused.
+- **Left:** a clock that jumps is believed while no other that knows the time is heard. The model shows that in 6 of 120 runs where the jump of 5 s makes the leader forget its other peer, and the third machine boots within 100 ms. The guarantees state it.
 
 ## The model
 

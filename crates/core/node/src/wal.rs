@@ -78,6 +78,8 @@ pub(crate) enum WalRecord {
     Companions(Vec<u64>),
     /// Follows a [`Self::Clock`]. See [`kore_time::SavedCompanions::met_since`].
     CompanionsMet(kore_model::Timestamp),
+    /// Follows a [`Self::Clock`]. See [`kore_time::SavedCompanions::wall_offset`].
+    WallOffset(kore_time::WallOffset),
 }
 
 /// Numbers the chunks that one worker has replayed or written, in order.

@@ -32,6 +32,8 @@ const NEWCOMER_WAIT: Duration = Duration::from_secs(10);
 const FOUNDER_WAIT: Duration = Duration::from_secs(3);
 /// How long a node keeps its first time from its shards, while some neighbour has none.
 const SPREAD_WAIT: Duration = Duration::from_millis(500);
+/// How long a node that lacks the time waits to hear all its neighbours, before it copies it from fewer.
+const COPY_WAIT: Duration = Duration::from_millis(500);
 /// How long a rebooted node waits for others that know the time, before it believes a stop.
 const REBOOT_WAIT: Duration = Duration::from_secs(3);
 
@@ -114,8 +116,9 @@ impl ClusterClock {
             }
         }
         let SavedClock { steady_since, woke, .. } = saved;
+        let ties = Ties::restore(companions.wall_offset);
         let companions = Companions::restore(companions, ours.agreed);
-        Self { ours: Some(ours), steady_since, woke, companions, ..Self::new(uptime) }
+        Self { ours: Some(ours), steady_since, woke, companions, ties, ..Self::new(uptime) }
     }
 
     /// Takes over what one of our logs knows of the time.
@@ -132,7 +135,7 @@ impl ClusterClock {
 
     /// The machines that last agreed with our time.
     pub fn companions(&self) -> SavedCompanions {
-        self.companions.save()
+        self.companions.save(self.ties.confirmed)
     }
 
     /// Whether the time must be saved before a lifetime begins by it. By `saved`, a pause that we have
@@ -166,6 +169,11 @@ impl ClusterClock {
             None if waited >= NEWCOMER_WAIT => Estimate::new(walls, Source::Guess),
             None => return None,
         };
+        // The first time that we hear may be one side of a tie, which our copy would decide.
+        let has_heard_all = heard.peers.len() + 1 >= heard.voters;
+        if before.source < Source::Copy && !has_heard_all && waited < COPY_WAIT {
+            return None;
+        }
         let mut ours = vote(before, heard, &mut self.ties);
         let is_tied = self.ties.undecided.is_some();
         let pause = match before.source {

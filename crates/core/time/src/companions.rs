@@ -9,6 +9,7 @@ use std::time::Duration;
 use kore_model::{Instant, Timestamp};
 
 use crate::heartbeat::{Estimate, Source};
+use crate::ties::WallOffset;
 use crate::{AGREEMENT_SPREAD, HEARING_TIME, Heard, LEAP_MIN, PAUSE_MIN, PeerClock};
 
 /// The machines that had our time when a majority last agreed with it.
@@ -33,6 +34,8 @@ pub struct SavedCompanions {
     pub only: Option<Vec<u64>>,
     /// Each of them has had its time since that was this.
     pub met_since: Timestamp,
+    /// How far the wall clocks were ahead then. A later lead may be the incarnation's own pause.
+    pub wall_offset: Option<WallOffset>,
 }
 
 /// What is known of a pause that a later time shows.
@@ -51,7 +54,7 @@ impl Companions {
     /// They stay companions for as long as they would have with no restart. Otherwise the first neighbour
     /// that we hear would replace them all, and we would dispute a pause that they ran through.
     pub fn restore(
-        SavedCompanions { only, met_since }: SavedCompanions,
+        SavedCompanions { only, met_since, .. }: SavedCompanions,
         agreed: Timestamp,
     ) -> Self {
         Self {
@@ -62,8 +65,8 @@ impl Companions {
         }
     }
 
-    pub fn save(&self) -> SavedCompanions {
-        SavedCompanions { only: self.only.clone(), met_since: self.met_since }
+    pub fn save(&self, wall_offset: Option<WallOffset>) -> SavedCompanions {
+        SavedCompanions { only: self.only.clone(), met_since: self.met_since, wall_offset }
     }
 
     /// A neighbour's majority counts as ours does, since it may lead a log that we follow.

@@ -48,6 +48,7 @@ pub use leap::{Confirm, Leap, Moves, Starts};
 pub use leaps::Leaps;
 pub use logged::LoggedTime;
 pub use node_time::NodeTime;
+pub use ties::WallOffset;
 pub use timekeeper::Timekeeper;
 
 /// Clocks that are read over a network differ by less than this with no leap.

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use kore_model::Instant;
+use serde::{Deserialize, Serialize};
 
 use crate::bounds::ClockBounds;
 use crate::heartbeat::{Estimate, Source};
@@ -24,8 +25,8 @@ pub(crate) struct Middle {
 }
 
 /// How far the wall clocks are ahead of an elapsed time. A leap to them does not change it.
-#[derive(Clone, Copy, Debug)]
-struct WallOffset {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WallOffset {
     epoch: u64,
     ms: i64,
 }
@@ -51,10 +52,14 @@ pub(crate) struct Ties {
     /// The offset that we measure, and since when. It may be our own pause or jump.
     measured: Option<(WallOffset, Instant)>,
     /// The last after which a majority still had our time, or else the first of its epoch.
-    confirmed: Option<WallOffset>,
+    pub confirmed: Option<WallOffset>,
 }
 
 impl Ties {
+    pub fn restore(confirmed: Option<WallOffset>) -> Self {
+        Self { confirmed, ..Self::default() }
+    }
+
     /// `ours` is given if its lead has just been measured. A majority has had our time since `agreed`.
     pub fn note_lead(&mut self, ours: Option<&Estimate>, agreed: Option<Instant>, now: Instant) {
         self.measured = ours

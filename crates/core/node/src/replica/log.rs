@@ -287,6 +287,7 @@ impl LogStorage {
             | WalRecord::Clock(_)
             | WalRecord::Companions(_)
             | WalRecord::CompanionsMet(_)
+            | WalRecord::WallOffset(_)
             | WalRecord::Time(_)
             | WalRecord::Leaps(_)
             | WalRecord::TimeOrigin(_)

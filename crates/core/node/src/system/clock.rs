@@ -41,6 +41,7 @@ impl NodeClock {
             WalRecord::Clock(_) => self.companions = SavedCompanions::default(),
             WalRecord::Companions(ref boots) => self.companions.only = Some(boots.clone()),
             WalRecord::CompanionsMet(since) => self.companions.met_since = since,
+            WalRecord::WallOffset(offset) => self.companions.wall_offset = Some(offset),
             _ => {}
         }
         let upgrade = |standing| self.legacy.map(|(time, sums)| time.upgrade(sums, standing));
@@ -67,10 +68,13 @@ impl NodeClock {
 
     pub fn save(&mut self, cx: &mut Context) {
         self.saved = self.clock.save(uptime(cx), cx.now.instant);
-        let SavedCompanions { only, met_since } = self.clock.companions();
+        let SavedCompanions { only, met_since, wall_offset } = self.clock.companions();
         if let Some(saved) = self.saved {
             cx.state.wal.append(GroupId::Control, &WalRecord::Clock(saved.into()));
             cx.state.wal.append(GroupId::Control, &WalRecord::CompanionsMet(met_since));
+        }
+        if let Some(offset) = wall_offset {
+            cx.state.wal.append(GroupId::Control, &WalRecord::WallOffset(offset));
         }
         if let Some(boots) = only {
             cx.state.wal.append(GroupId::Control, &WalRecord::Companions(boots));

@@ -188,6 +188,7 @@ impl SystemWorker {
             WalRecord::Clock(_)
             | WalRecord::Companions(_)
             | WalRecord::CompanionsMet(_)
+            | WalRecord::WallOffset(_)
             | WalRecord::TimeOrigin(_)
             | WalRecord::Time(_)
             | WalRecord::Leaps(_)

@@ -14,7 +14,7 @@ pub const CALM: Duration = Duration::from_secs(6);
 pub enum Faults {
     /// Any faults of one machine, lies included, and then calm.
     OfAMinority,
-    /// One machine stops, perhaps with a lying clock. Another is paused, and may be cut off meanwhile.
+    /// One machine stops, perhaps with a lying clock. Another is paused, and may be cut off meanwhile. Processes restart.
     Ties,
     /// All machines lose power, with right clocks.
     Stops,
@@ -35,6 +35,8 @@ pub enum Fault {
     Set(Power),
     Isolate,
     Jump(i64),
+    /// Both of its clocks gain so many milliseconds at once.
+    Gain(u64),
     LoseDisk,
     Heal,
     /// It wakes or boots, and its wall clock stays wrong.
@@ -54,13 +56,18 @@ impl World {
                 let stopped = (victim + 1) % 3;
                 let ntp = std::mem::replace(&mut self.machines[stopped].ntp, Ntp::Lying);
                 let error_ms = self.rng.random_range(-15_000..15_000);
+                let restarted = if self.rng.random() { victim } else { (victim + 2) % 3 };
                 let may_strike = [
                     (Fault::Jump(error_ms), stopped, 0.5, 1000),
                     (Fault::Set(Power::Off), stopped, 1.0, 6000),
                     (Fault::Set(Power::Paused), victim, 1.0, 9000),
                     (Fault::Isolate, victim, 0.7, 9000),
                     (Fault::Wake, victim, 1.0, 600),
+                    (Fault::Set(Power::Idle), restarted, 0.3, 1000),
+                    (Fault::Wake, restarted, 1.0, 120),
                     (Fault::Jump(0), victim, 1.0, 1000),
+                    (Fault::Set(Power::Idle), restarted, 0.3, 1000),
+                    (Fault::Wake, restarted, 1.0, 120),
                 ];
                 for (fault, machine, chance, most_ms) in may_strike {
                     if self.rng.random_bool(chance) {
@@ -71,9 +78,6 @@ impl World {
                 self.apply(Fault::Heal, victim);
                 self.run_for(CALM)?;
                 self.require_service()?;
-                if ntp == Ntp::Absent {
-                    self.excuse_a_short_pause();
-                }
                 self.machines[stopped].ntp = ntp;
             }
             Faults::Stops => {
@@ -132,6 +136,7 @@ impl World {
             Fault::Set(_) | Fault::LoseDisk => return,
             Fault::Isolate => machine.is_isolated = true,
             Fault::Jump(error_ms) => machine.wall_error_ms = error_ms,
+            Fault::Gain(ms) => machine.gain(Duration::from_millis(ms)),
             Fault::Wake => machine.start(),
             Fault::Heal => {
                 (machine.is_isolated, machine.wall_error_ms) = (false, 0);

@@ -90,6 +90,11 @@ impl Machine {
         }
     }
 
+    pub fn gain(&mut self, span: Duration) {
+        self.uptime += span;
+        self.wall_error_ms += span.as_millis() as i64;
+    }
+
     pub fn start(&mut self) {
         if self.power == Power::Off {
             (self.boots, self.uptime) = (self.boots + 1, Duration::from_secs(20));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kore_model::{Instant, Timestamp};
 use kore_time::{ClusterClock, Heard, LoggedTime, TimeBasis};
 
-use crate::faults::Fault::{self, Heal, Isolate, Jump, LoseDisk, Set, Wake};
+use crate::faults::Fault::{self, Gain, Heal, Isolate, Jump, LoseDisk, Set, Wake};
 use crate::faults::Faults;
 use crate::machine::Power::{Idle, Off, Paused};
 use crate::machine::{Machine, Ntp};
@@ -27,9 +27,11 @@ fn a_stop_that_only_a_log_remembers_is_taken_over_by_its_node() {
         }
     };
     exchange(&mut machines);
-    // They wait a moment for the third machine to get the time too.
-    machines.iter_mut().for_each(|it| it.pass(Duration::from_secs(1)));
-    exchange(&mut machines);
+    // They wait a moment to hear the third machine, and another for it to get the time too.
+    for _ in 0..2 {
+        machines.iter_mut().for_each(|it| it.pass(Duration::from_secs(1)));
+        exchange(&mut machines);
+    }
     let basis = TimeBasis {
         epoch: 1,
         leaps_ms: 700,
@@ -135,6 +137,16 @@ fn two_nodes_that_would_each_win_their_tie_do_not_serve_by_two_times() {
             (Heal, &[0], 8000),
         ],
     );
+}
+
+#[test]
+fn a_machine_that_boots_in_a_tie_does_not_decide_it_for_a_clock_that_has_jumped() {
+    for (gain_ms, then_ms) in [(300, 2000), (900, 0), (1500, 0)] {
+        play(
+            Faults::Any,
+            &[(Set(Off), &[2], 4000), (Gain(gain_ms), &[0], then_ms), (Heal, &[2], 3000)],
+        );
+    }
 }
 
 #[test]

@@ -204,11 +204,6 @@ impl World {
         })
     }
 
-    /// A machine that boots in a tie of under a second may copy the paused side's time.
-    pub fn excuse_a_short_pause(&mut self) {
-        self.lifetimes.iter_mut().for_each(|it| it.grace += DOUBT_MIN);
-    }
-
     /// With honest NTP, the nodes that run need no operator.
     pub fn require_service(&self) -> Verdict {
         let waits = |it: &Machine| it.ntp == Ntp::Honest && it.is_reachable() && !it.knows_time();
