@@ -7,12 +7,14 @@
 //! See `journal/write-ahead-log.md`.
 
 use std::collections::VecDeque;
+use std::mem::{replace, take};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::{GroupId, frozen};
 use kore_model::Instant;
+use kore_partition::codec::Codec;
 use kore_time::SavedClock;
 use kore_time::legacy::{Pause, SavedStanding, SavedTime};
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,8 @@ pub(crate) const LOG_BYTES_PER_ROW_BYTE: u64 = 4;
 const PADDING_BYTES_MAX: u64 = 4096;
 /// Each record begins with its length and its CRC-32C.
 const HEADER_BYTES: usize = 4 + 4;
+/// A chunk begins with no more room than this, however large the last ones were.
+const CAPACITY_MAX: usize = 256 << 10;
 
 /// One record in the WAL. Each is written together with the ID of its group.
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +86,14 @@ pub(crate) enum WalRecord {
     WallOffset(kore_time::WallOffset),
 }
 
+kore_partition::codec_enums! {
+    enum WalRecord { 0 => Entry { 0: entry }, 1 => HardState { term, vote, commit } }
+}
+
+kore_partition::codec_structs! {
+    struct LogEntry { term, index, is_membership, payload }
+}
+
 /// Numbers the chunks that one worker has replayed or written, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChunkId(usize);
@@ -121,14 +133,21 @@ pub(crate) struct WorkerWal {
     /// The chunk that is being filled, and the groups that have written to it.
     open: Vec<u8>,
     open_groups: Vec<GroupId>,
+    /// A little more than recent chunks have needed, so that the next seldom has to grow.
+    capacity: usize,
 }
 
 impl WorkerWal {
     /// Adds a record to the open chunk.
     pub fn append(&mut self, group: GroupId, record: &WalRecord) -> WalLocation {
         let start = self.open.len();
-        self.open.extend([0; HEADER_BYTES]);
-        postcard::to_io(&(group, record), &mut self.open).expect("memory has no limit");
+        if start == 0 {
+            self.open.reserve(self.capacity.next_power_of_two());
+        }
+        self.open.extend_from_slice(&[0; HEADER_BYTES]);
+        // A `GroupId` is encoded as this option is.
+        group.data_group().write(&mut self.open);
+        record.write(&mut self.open);
         let (header, body) = self.open[start..].split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
         header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
@@ -164,10 +183,15 @@ impl WorkerWal {
     /// Gives the open chunk to the driver, unless it is empty.
     pub fn close_chunk(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if !self.open.is_empty() {
-            effects.push(Effect::Write(Bytes::copy_from_slice(&self.open)));
-            self.unsynced.push_back((now, self.entry_bytes, std::mem::take(&mut self.open_groups)));
-            self.written += self.open.len() as u64;
-            self.open.clear();
+            let (bytes, groups) = (self.open.len(), Vec::with_capacity(self.open_groups.len()));
+            effects.push(Effect::Write(take(&mut self.open).into()));
+            self.unsynced.push_back((
+                now,
+                self.entry_bytes,
+                replace(&mut self.open_groups, groups),
+            ));
+            self.written += bytes as u64;
+            self.capacity = bytes.max(self.capacity - self.capacity / 16).min(CAPACITY_MAX);
         }
     }
 
@@ -331,7 +355,27 @@ fn split_record(bytes: &[u8]) -> Result<(&[u8], &[u8]), Corrupt> {
 
 #[cfg(test)]
 mod tests {
+    use kore_model::RaftGroupId;
+
     use super::*;
+
+    #[test]
+    fn a_record_has_the_bytes_that_serde_would_give_it() {
+        for number in [0, 127, 128, 1 << 14, u32::MAX.into(), u64::MAX] {
+            let payload = Bytes::from(vec![7; number as usize % 1000]);
+            let is_membership = number % 2 == 1;
+            let entry = LogEntry { term: number, index: number / 3, is_membership, payload };
+            let hard_state = WalRecord::HardState { term: number, vote: 2, commit: number / 3 };
+            for record in [WalRecord::Entry(entry), hard_state, WalRecord::Discard] {
+                for group in [GroupId::Control, RaftGroupId(number as u32).into()] {
+                    let mut wal = WorkerWal::default();
+                    wal.append(group, &record);
+                    let derived = postcard::to_stdvec(&(group, &record)).unwrap();
+                    assert_eq!(wal.open[HEADER_BYTES..], derived);
+                }
+            }
+        }
+    }
 
     /// An idle node's WAL is nearly all padding. If replay did not count that, a node that is
     /// restarted now and then would never find its truncation points old, and never trim.

@@ -94,6 +94,7 @@ impl LogStorage {
         self.last() + 1 - self.tail.len() as u64
     }
 
+    #[inline]
     pub fn in_memory(&self, index: u64) -> &LogEntry {
         &self.tail[(index - self.first_in_memory()) as usize]
     }
@@ -171,11 +172,9 @@ impl LogStorage {
     /// Adds an entry, which replaces any entry at its index and all after it.
     pub fn append(&mut self, entry: LogEntry, location: WalLocation) {
         assert!((self.first_in_memory()..=self.last() + 1).contains(&entry.index));
-        while self.last() >= entry.index {
-            self.locations.pop_back();
-            self.tail_bytes -= self.tail.pop_back().map_or(0, |old| old.payload.len());
+        if self.last() >= entry.index {
+            self.drop_from(entry.index);
         }
-        self.terms.truncate(self.terms.partition_point(|&(first, _)| first < entry.index));
         if self.terms.last().is_none_or(|&(_, term)| term != entry.term) {
             self.terms.push((entry.index, entry.term));
         }
@@ -183,6 +182,16 @@ impl LogStorage {
         self.locations.push_back(location);
         self.tail_bytes += entry.payload.len();
         self.tail.push_back(entry);
+    }
+
+    /// Drops the entry at `index`, and all after it.
+    #[cold]
+    fn drop_from(&mut self, index: u64) {
+        while self.last() >= index {
+            self.locations.pop_back();
+            self.tail_bytes -= self.tail.pop_back().map_or(0, |old| old.payload.len());
+        }
+        self.terms.truncate(self.terms.partition_point(|&(first, _)| first < index));
     }
 
     pub fn set_hard_state(&mut self, hard_state: HardState, location: WalLocation) {

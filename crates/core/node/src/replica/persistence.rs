@@ -50,7 +50,9 @@ impl RaftGroup {
                 self.raft.on_persist_entries(index, term);
                 self.report_applied();
             }
-            self.send_raft(messages, cx);
+            if !messages.is_empty() {
+                self.send_raft(messages, cx);
+            }
             if let Some((leader, log_id)) = fast_ack {
                 self.send_fast_append_ack(leader, log_id, cx);
             }
@@ -124,6 +126,7 @@ impl RaftGroup {
         }
     }
 
+    #[inline]
     pub(super) fn write_entry(&mut self, entry: LogEntry, cx: &mut Context) -> ChunkId {
         let record = WalRecord::Entry(entry);
         let location = cx.state.wal.append(self.group, &record);
@@ -160,6 +163,7 @@ impl RaftGroup {
     /// disks, so no crash of ours can undo them. Replay is safe too, because whatever we write as a
     /// result of an entry comes after it in the same WAL. A change of membership waits for the
     /// sync, because the library must apply it in step with its log.
+    #[inline]
     pub(super) fn apply_limit(&self) -> u64 {
         let log = &self.raft.raft_log;
         let may_run_ahead = self.group.data_group().is_some()
