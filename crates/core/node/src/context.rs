@@ -333,14 +333,16 @@ impl Context<'_> {
     }
 
     /// Sends a message to a peer, unless the peer has been retired from the cluster.
-    #[inline]
+    #[inline(never)]
     pub fn send(&mut self, to: NodeId, group: GroupId, body: PeerMessage) {
         if !self.send_in_run(to, group, &body) {
             self.effects.push(Effect::Send { to, envelope: Envelope { group, body } });
         }
     }
 
-    /// Like [`Self::send`], for a message that the caller keeps.
+    /// Like [`Self::send`], for the messages of every entry and read. It is inlined, so that only the code
+    /// for the caller's kind of message is left.
+    #[inline(always)]
     pub fn send_copy(&mut self, to: NodeId, group: GroupId, body: &PeerMessage) {
         if !self.send_in_run(to, group, body) {
             self.send(to, group, body.clone());
@@ -348,6 +350,7 @@ impl Context<'_> {
     }
 
     /// Returns false if the message has yet to be sent.
+    #[inline(always)]
     fn send_in_run(&mut self, to: NodeId, group: GroupId, body: &PeerMessage) -> bool {
         if group == GroupId::Control || !is_small(body) {
             self.state.outbox.close(to, self.effects);

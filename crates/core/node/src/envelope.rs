@@ -82,6 +82,7 @@ const CONTROL_GROUP: u32 = u32::MAX;
 
 impl PeerMessage {
     /// Appends the envelope that carries this to `group`.
+    #[inline(always)]
     pub fn encode(&self, group: GroupId, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend_from_slice(&[0; HEADER_BYTES]);

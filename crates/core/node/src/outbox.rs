@@ -100,7 +100,7 @@ impl Outbox {
 }
 
 /// Whether the message is of a kind that goes in a run.
-#[inline]
+#[inline(always)]
 pub(crate) fn is_small(body: &PeerMessage) -> bool {
     let payload_bytes = match body {
         PeerMessage::Txn(txn) => txn.message.payload_bytes(),

@@ -73,7 +73,7 @@ impl RaftGroup {
         self.raft.bcast_append();
     }
 
-    pub(super) fn receive_fast_append(
+    pub fn receive_fast_append(
         &mut self,
         leader: NodeId,
         fast_append: FastAppend,
@@ -113,15 +113,10 @@ impl RaftGroup {
     pub(super) fn send_fast_append_ack(&self, leader: NodeId, log_id: LogId, cx: &mut Context) {
         self.assert_ack_is_synced(log_id.index);
         let ack = FastAppendAck { log_id, eligibility: self.eligibility(cx) };
-        self.send(leader, Message::FastAppendAck(ack), cx);
+        cx.send_copy(leader, self.group, &Message::FastAppendAck(ack).into());
     }
 
-    pub(super) fn receive_fast_append_ack(
-        &mut self,
-        follower: NodeId,
-        ack: FastAppendAck,
-        cx: &Context,
-    ) {
+    pub fn receive_fast_append_ack(&mut self, follower: NodeId, ack: FastAppendAck, cx: &Context) {
         let FastAppendAck { log_id, eligibility } = ack;
         let is_fast = self.can_propose()
             && self.raft.term == log_id.term

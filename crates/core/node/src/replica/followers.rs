@@ -188,8 +188,13 @@ impl RaftGroup {
     /// The highest index that every follower has matched, leaving out retired nodes.
     pub(super) fn replicated(&self, cx: &Context) -> u64 {
         let followers = self.raft.prs().iter().filter(|_| self.is_leader());
-        let live = followers.filter(|(id, _)| !cx.state.map.is_retired(node_id(**id)));
-        live.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX)
+        let mut least = u64::MAX;
+        for (&id, progress) in followers {
+            if progress.matched < least && !cx.state.map.is_retired(node_id(id)) {
+                least = progress.matched;
+            }
+        }
+        least
     }
 
     /// Proposes the next change of membership towards the replicas that the cluster map names.

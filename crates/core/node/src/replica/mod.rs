@@ -285,11 +285,8 @@ impl RaftGroup {
             // Only a data group has events, and its shard takes these.
             Message::History(_) | Message::Summary(_) => {}
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
-            Message::ReadIndexAck(request, time, (log_id, age)) => {
-                if log_id == self.last_log_id() {
-                    self.checkers.note_log_age(age, cx.now.instant);
-                }
-                self.note_read_index_ack(from, request, time, cx)
+            Message::ReadIndexAck(request, time, log_age) => {
+                self.receive_read_index_ack(from, request, time, log_age, cx)
             }
         }
     }

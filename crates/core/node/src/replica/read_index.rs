@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 use super::RaftGroup;
 use crate::context::Context;
 use crate::message::{Message, ReadIndexId};
+use crate::record::LogId;
 
 /// Without a quorum after this long, the leader asks every voter. The next round begins with those
 /// that answered first.
@@ -98,7 +99,7 @@ impl RaftGroup {
 
     fn open_round(&mut self, cx: &mut Context) {
         let term = self.established_term().expect("only an established leader has reads");
-        let mut asked = self.read_index.quorum.clone();
+        let mut asked = std::mem::take(&mut self.read_index.quorum);
         if self.read_index.must_ask_all || !self.membership().has_quorum(&asked) {
             asked = self.membership().all_voters().collect();
         }
@@ -196,7 +197,7 @@ impl RaftGroup {
         if self.recovery.knows_its_term() && self.term() <= request.term {
             let time = cx.state.clock.map(|clocks| clocks.for_leader(cx.now.instant));
             let log_age = (self.last_log_id(), self.checkers.log_age(cx.now.instant));
-            self.send(leader, Message::ReadIndexAck(request, time, log_age), cx);
+            cx.send_copy(leader, self.group, &Message::ReadIndexAck(request, time, log_age).into());
         }
     }
 
@@ -229,9 +230,23 @@ impl RaftGroup {
         LogIndex(self.raft.raft_log.committed)
     }
 
+    pub fn receive_read_index_ack(
+        &mut self,
+        follower: NodeId,
+        request: ReadIndexId,
+        time: Option<FollowerTime>,
+        (log_id, age): (LogId, Duration),
+        cx: &Context,
+    ) {
+        if log_id == self.last_log_id() {
+            self.checkers.note_log_age(age, cx.now.instant);
+        }
+        self.note_read_index_ack(follower, request, time, cx)
+    }
+
     /// Counts an acknowledgement, unless our time differs from the follower's. The round is then
     /// repeated until heartbeats have told us the time.
-    pub(super) fn note_read_index_ack(
+    fn note_read_index_ack(
         &mut self,
         follower: NodeId,
         request: ReadIndexId,
@@ -267,7 +282,7 @@ impl RaftGroup {
     ) {
         let id = cx.id();
         for node in nodes.filter(|&node| node != id) {
-            self.send(node, Message::ReadIndex(request), cx);
+            cx.send_copy(node, self.group, &Message::ReadIndex(request).into());
         }
     }
 }

@@ -120,7 +120,7 @@ impl LeaderHost<'_, '_> {
         };
         let body = PeerMessage::Txn(TxnMessage { source, message });
         if let Some(detour) = detour {
-            self.cx.send_copy(detour, to.into(), &body);
+            self.cx.send(detour, to.into(), body.clone());
         }
         if let Some(node) = node {
             self.cx.send(node, to.into(), body);

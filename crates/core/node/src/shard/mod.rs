@@ -473,8 +473,8 @@ impl Shard {
         Some(())
     }
 
-    /// Handles a peer's message for the group `id`.
-    #[inline]
+    /// Handles a peer's message for the group `id`. Those of every entry and read go straight to their handlers.
+    #[inline(always)]
     pub fn receive(&mut self, from: NodeId, id: RaftGroupId, body: PeerMessage, cx: &mut Context) {
         let group = id.into();
         if self.is_halted {
@@ -484,21 +484,49 @@ impl Shard {
             return cx.forward(to, Input::Peer { from, envelope: Envelope { group, body } });
         }
         match body {
-            PeerMessage::Txn(TxnMessage { source, message }) => {
-                _ = self.receive_letter(from, id, &source, &message.letter(), cx);
-            }
             // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
             PeerMessage::Replica(message::Message::ReadIndex(request)) => {
                 if let Some(replica) = self.replicas.get(id) {
                     replica.raft.answer_read_index(from, request, cx);
                 }
             }
-            PeerMessage::Replica(
-                message @ (message::Message::FastAppend(_) | message::Message::FastAppendAck(_)),
-            ) => self.replicas.visit(id, |replica| {
-                replica.receive(from, message, &mut self.maintenance.permits, cx);
-                !replica.raft.is_steady()
-            }),
+            PeerMessage::Replica(message::Message::ReadIndexAck(request, time, log_age)) => {
+                if let Some(raft) = self.replicas.mark_ready(id).and_then(|it| it.listening_raft())
+                {
+                    raft.receive_read_index_ack(from, request, time, log_age, cx);
+                }
+            }
+            PeerMessage::Replica(message::Message::FastAppend(append)) => {
+                self.replicas.visit(id, |replica| {
+                    replica.receive_fast_append(from, append, cx);
+                    !replica.raft.is_steady()
+                })
+            }
+            PeerMessage::Replica(message::Message::FastAppendAck(ack)) => {
+                self.replicas.visit(id, |replica| {
+                    if let Some(raft) = replica.listening_raft() {
+                        raft.receive_fast_append_ack(from, ack, cx);
+                    }
+                    !replica.raft.is_steady()
+                })
+            }
+            body => self.receive_other(from, id, body, cx),
+        }
+    }
+
+    #[inline(never)]
+    fn receive_other(
+        &mut self,
+        from: NodeId,
+        id: RaftGroupId,
+        body: PeerMessage,
+        cx: &mut Context,
+    ) {
+        let group = id.into();
+        match body {
+            PeerMessage::Txn(TxnMessage { source, message }) => {
+                _ = self.receive_letter(from, id, &source, &message.letter(), cx);
+            }
             PeerMessage::Replica(message) => match (self.replicas.mark_ready(id), message) {
                 (Some(replica), message) => {
                     replica.receive(from, message, &mut self.maintenance.permits, cx)

@@ -39,7 +39,11 @@ impl PublishingLogs {
     }
 
     /// Releases the logs whose transactions are whole.
+    #[inline]
     pub fn end_finished(&mut self, state: &RaftGroupState, effects: &mut Vec<Effect>) {
+        if self.0.is_empty() {
+            return;
+        }
         self.0.retain(|&log| {
             let is_publishing = state.is_publishing(log);
             effects.extend((!is_publishing).then_some(Effect::Withhold { log, from: None }));

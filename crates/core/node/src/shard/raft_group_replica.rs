@@ -18,7 +18,7 @@ use super::snapshot_transfer::SnapshotTransfer;
 use super::tears::{TearReports, is_torn};
 use super::unloading::OwnFileRead;
 use crate::context::{Context, Interval};
-use crate::message;
+use crate::message::{self, FastAppend};
 use crate::record::LogId;
 use crate::replica::{CommittedEntries, RAFT_TICK, RaftGroup};
 use crate::state::LogFill;
@@ -112,8 +112,7 @@ impl RaftGroupReplica {
         permits: &mut CheckpointPermits,
         cx: &mut Context,
     ) {
-        self.raft.set_state_log_id(self.applier.last_applied());
-        if self.raft.check_divergence(&message) {
+        if self.listening_raft().is_none_or(|raft| raft.check_divergence(&message)) {
             return;
         }
         if let message::Message::History(history) = &message {
@@ -134,19 +133,43 @@ impl RaftGroupReplica {
                 true
             }
             Some(snapshot) => !self.prepare_to_install_snapshot(snapshot, permits, cx),
-            None => message.append_commit().is_some_and(|commit| {
-                self.is_backlog_full(cx)
-                    || (cx.log_fill() == LogFill::Full && message.entry_bytes() > 0)
-                    || !self.raft.admit_entries(commit, message.entry_bytes(), cx)
-            }),
+            None => false,
         };
-        if !must_wait {
-            if message.append_commit().is_some_and(|commit| self.raft.is_behind(commit)) {
-                cx.state.limits.memory.spend(message.entry_bytes());
-            }
-            cx.state.log_gauge.note_accepted(message.entry_bytes());
+        let bytes = message.entry_bytes();
+        if !must_wait && message.append_commit().is_none_or(|it| self.admit_append(it, bytes, cx)) {
             self.raft.receive(from, message, cx);
         }
+    }
+
+    /// Like [`Self::receive`], for the append that nearly every entry comes in.
+    #[inline]
+    pub fn receive_fast_append(&mut self, from: NodeId, append: FastAppend, cx: &mut Context) {
+        if self.listening_raft().is_some()
+            && self.admit_append(LogIndex(append.commit), append.payload.len(), cx)
+        {
+            self.raft.receive_fast_append(from, append, cx);
+        }
+    }
+
+    /// The Raft group, ready for a peer's message. One that has diverged takes none.
+    #[inline]
+    pub fn listening_raft(&mut self) -> Option<&mut RaftGroup> {
+        self.raft.set_state_log_id(self.applier.last_applied());
+        Some(&mut self.raft).filter(|raft| !raft.has_diverged())
+    }
+
+    /// Whether there is room for `bytes` of entries from a leader with this commit index. If so, takes it.
+    fn admit_append(&mut self, commit: LogIndex, bytes: usize, cx: &mut Context) -> bool {
+        let must_wait = self.is_backlog_full(cx)
+            || (cx.log_fill() == LogFill::Full && bytes > 0)
+            || !self.raft.admit_entries(commit, bytes, cx);
+        if !must_wait {
+            if self.raft.is_behind(commit) {
+                cx.state.limits.memory.spend(bytes);
+            }
+            cx.state.log_gauge.note_accepted(bytes);
+        }
+        !must_wait
     }
 
     /// Runs the timers. Returns whether the replica now has work for [`Self::process_ready`].
@@ -218,7 +241,9 @@ impl RaftGroupReplica {
                 }
             };
             self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
-            cx.effects.extend(cut.into_iter().flatten());
+            if let Some(cut) = cut {
+                cx.effects.extend(cut);
+            }
             cx.effects.append(&mut self.leadership.answers);
             self.backup_log.take(entry, now);
             if let Some(command) = snapshot {

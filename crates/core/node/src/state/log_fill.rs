@@ -13,10 +13,10 @@ use crate::WorkerId;
 use crate::local_message::LocalMessage;
 use crate::wal::WorkerWal;
 
-/// The fractions of the log's size at which it is crowded, and full. The rest is for the segments that
+/// The percentages of the log's size at which it is crowded, and full. The rest is for the segments that
 /// are partly used or preallocated.
-const CROWDED: f64 = 0.82;
-const FULL: f64 = 0.87;
+const CROWDED: u64 = 82;
+const FULL: u64 = 87;
 /// However small the log is, it is neither below these sizes. A follower that refused entries after
 /// every batch would need one snapshot after another.
 const CROWDED_BYTES_MIN: u64 = 512 << 10;
@@ -63,7 +63,12 @@ impl LogGauge {
     }
 
     pub fn fill(&self, wal: &WorkerWal, log_bytes: u64) -> LogFill {
-        self.reports.values().copied().fold(self.own(wal, log_bytes), LogFill::max)
+        let own = self.own(wal, log_bytes);
+        if self.reports.is_empty() {
+            own
+        } else {
+            self.reports.values().copied().fold(own, Ord::max)
+        }
     }
 
     pub fn learn(&mut self, message: &LocalMessage, worker: WorkerId) {
@@ -78,7 +83,7 @@ impl LogGauge {
 
     fn own(&self, wal: &WorkerWal, log_bytes: u64) -> LogFill {
         let held = self.held.map_or(0, |(bytes, logged)| bytes + wal.total_bytes() - logged);
-        let part = |fraction: f64| (fraction * log_bytes as f64) as u64;
+        let part = |percent: u64| log_bytes.saturating_mul(percent) / 100;
         match held + wal.unsynced_entry_bytes() + self.accepted_bytes {
             bytes if bytes <= part(CROWDED).max(CROWDED_BYTES_MIN) => LogFill::Roomy,
             bytes if bytes <= part(FULL).max(FULL_BYTES_MIN) => LogFill::Crowded,

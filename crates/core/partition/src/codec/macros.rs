@@ -44,7 +44,7 @@ macro_rules! codec_enums {
                 }
             }
 
-            #[inline]
+            #[inline(always)]
             fn write(&self, out: &mut Vec<u8>) {
                 $(if let Self::$variant { $($field $(: $name)?),* } = self {
                     out.push($number);
