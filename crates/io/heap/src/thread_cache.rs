@@ -12,6 +12,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
+use libmimalloc_sys::mi_malloc;
 use mimalloc::MiMalloc;
 
 /// Sizes are rounded up to a multiple of this, which is also each block's alignment.
@@ -96,8 +97,13 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = SizeClass::of(layout.size(), layout.align());
         let cached = class.and_then(|class| class.with_stack(Stack::pop));
-        // SAFETY: neither layout has a size of zero.
-        cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, SizeClass::layout)) })
+        cached.unwrap_or_else(|| match class.map_or(layout, SizeClass::layout) {
+            // SAFETY: its size is at least `STEP_BYTES`, and like any `malloc` this aligns such a block
+            // to that. The aligned call takes twice the instructions, unless the size is a power of two.
+            plain if plain.align() <= STEP_BYTES => unsafe { mi_malloc(plain.size()).cast() },
+            // SAFETY: its size is not zero.
+            aligned => unsafe { MiMalloc.alloc(aligned) },
+        })
     }
 
     #[inline]
@@ -151,6 +157,21 @@ mod tests {
         let ours = std::hint::black_box(vec![2_u8; 690]);
         assert_eq!(ours.as_ptr().addr(), address);
         assert!(std::hint::black_box(vec![0_u8; 700]).iter().all(|&byte| byte == 0));
+    }
+
+    #[test]
+    fn every_block_has_the_alignment_that_was_asked_for() {
+        for size in (1..5000).chain((13..24).map(|bits| (1 << bits) + 8)) {
+            for align in [8, 16, 32, 64] {
+                let layout = Layout::from_size_align(size, align).unwrap();
+                // SAFETY: the size is not zero.
+                for block in [(); 3].map(|()| unsafe { Allocator.alloc(layout) }) {
+                    assert_eq!(block.addr() % align, 0, "{layout:?}");
+                    // SAFETY: it was allocated just above.
+                    unsafe { Allocator.dealloc(block, layout) }
+                }
+            }
+        }
     }
 
     #[test]
