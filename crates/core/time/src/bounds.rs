@@ -29,7 +29,7 @@ pub(crate) struct ClockBounds {
 
 impl ClockReading {
     pub fn new(time: Timestamp, now: Instant) -> Self {
-        Self(i64::try_from(time.0).unwrap_or(i64::MAX) - millis(now - Instant(0)))
+        Self(i64::try_from(time.0).unwrap_or(i64::MAX) - monotonic_millis(now))
     }
 
     /// How many milliseconds this reading is ahead of `other`. It is negative if it is behind.
@@ -42,8 +42,12 @@ impl ClockReading {
     }
 
     pub fn at(self, now: Instant) -> Timestamp {
-        Timestamp(0).moved(self.0.saturating_add(millis(now - Instant(0))))
+        Timestamp(0).moved(self.0.saturating_add(monotonic_millis(now)))
     }
+}
+
+fn monotonic_millis(Instant(micros): Instant) -> i64 {
+    (micros / 1000).cast_signed()
 }
 
 impl Sub for ClockReading {

@@ -55,7 +55,7 @@ impl Timekeeper {
 
     /// Whether entries may be stamped. If not, [`Self::settle`] must come first.
     pub fn is_settled(&self, node: &NodeTime) -> bool {
-        self.clock.is_some_and(|clock| self.date(node).earliest - clock <= LEAP_MIN)
+        self.clock.is_some_and(|clock| self.date(node).earliest.ahead_of(clock) <= millis(LEAP_MIN))
             && self.steady_since == node.steady_since
             && !self.has_news(node)
             && !node.is_in_doubt
