@@ -7,6 +7,7 @@
 //! Partitions are dealt round-robin, so a narrow stream's consecutive partitions fall in different
 //! groups. Like the hash of keys, that can never change, because it says where existing data is.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ pub struct Layout {
 }
 
 /// One stream's events on one partition, which have one sequence of offsets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EventLogId {
     pub stream: StreamId,
     pub partition: PartitionId,
@@ -30,6 +31,22 @@ pub struct EventLogId {
 
 /// The offset that the next event of each log will get.
 pub type EndOffsets = BTreeMap<EventLogId, Offset>;
+
+/// By stream and then by partition, in one comparison. Each event's offset is looked up by this order.
+impl Ord for EventLogId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let key = |log: &Self| u64::from(log.stream.0) << 32 | u64::from(log.partition.0);
+        key(self).cmp(&key(other))
+    }
+}
+
+impl PartialOrd for EventLogId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl RaftGroupId {
     /// The group's lowest partition, in any layout. It stands for the group where only a partition can

@@ -28,6 +28,7 @@ impl Spares {
     /// A larger buffer is freed.
     const ITEMS_MAX: usize = 8;
 
+    #[inline]
     pub fn keep_outputs(&mut self, outputs: Outputs) {
         if outputs.capacity() <= Self::ITEMS_MAX {
             self.outputs = outputs;

@@ -64,7 +64,9 @@ impl Records {
     pub fn forget(&mut self, ForgetCommand { first, below }: ForgetCommand) {
         let Ok(at) = self.ring_of(first) else { return };
         let records = &mut self.rings[at].records;
-        let start = records.partition_point(|(sequence, _)| *sequence < first.sequence);
+        let is_kept = |(sequence, _): &(u64, _)| *sequence < first.sequence;
+        let start =
+            if records.front().is_some_and(is_kept) { records.partition_point(is_kept) } else { 0 };
         let count = records.range(start..).take_while(|(sequence, _)| *sequence < below).count();
         records.drain(start..start + count);
         if 16 * records.len() + SPARE_RECORDS < records.capacity() {

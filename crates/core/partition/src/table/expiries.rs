@@ -4,7 +4,7 @@
 //! written, so they fill the last run and leave the first. No step moves more than one run, however many rows
 //! there are.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use kore_model::{Timestamp, Version};
 
@@ -24,7 +24,7 @@ pub(super) struct Expiries {
     last: (Expiry, Run),
 }
 
-type Run = VecDeque<ExpiryEntry>;
+type Run = Vec<ExpiryEntry>;
 
 /// A row's expiry, its key's hash and its partition's rank. It is packed, to save the padding.
 #[derive(Clone, Copy, Debug)]
@@ -58,11 +58,7 @@ impl Expiries {
             return self.insert(entry);
         };
         let at = run.iter().rposition(|it| it.expiry() < expiry).map_or(0, |before| before + 1);
-        if at == run.len() {
-            run.push_back(entry)
-        } else {
-            run.insert(at, entry)
-        }
+        run.insert(at, entry);
         if run.len() == RUN_MAX {
             // Rows that come in order leave nearly full runs behind.
             let is_near_end = at >= RUN_MAX * 7 / 8;
@@ -79,9 +75,7 @@ impl Expiries {
 
     pub fn remove(&mut self, expiry: Expiry) {
         let Some((key, run)) = self.run_of(expiry) else { return };
-        if run.front().is_some_and(|it| it.expiry() == expiry) {
-            run.pop_front();
-        } else if let Ok(at) = run.binary_search_by_key(&expiry, ExpiryEntry::expiry) {
+        if let Ok(at) = run.binary_search_by_key(&expiry, ExpiryEntry::expiry) {
             run.remove(at);
             if run.len() < run.capacity() / 4 {
                 run.shrink_to(2 * run.len());
@@ -104,14 +98,13 @@ impl Expiries {
     }
 
     pub fn oldest(&self) -> Option<ExpiryEntry> {
-        self.runs.values().next().unwrap_or(&self.last.1).front().copied()
+        self.runs.values().next().unwrap_or(&self.last.1).first().copied()
     }
 
     /// Like [`Self::due`], up to `most` at a time.
     pub fn chunks_due(&self, now: Timestamp, most: usize) -> impl Iterator<Item = &[ExpiryEntry]> {
         let runs = self.runs.values().chain([&self.last.1]);
-        (runs.flat_map(|run| <[_; 2]>::from(run.as_slices())))
-            .flat_map(move |entries| entries.chunks(most))
+        runs.flat_map(move |run| run.chunks(most))
             .map(move |chunk| &chunk[..chunk.partition_point(|it| it.expiry().0 <= now)])
             .take_while(|due| !due.is_empty())
     }

@@ -10,6 +10,7 @@ mod page;
 mod row;
 mod row_run;
 mod saved_places;
+mod size_classes;
 mod sizes;
 mod store;
 #[cfg(test)]
@@ -377,6 +378,7 @@ impl Table {
     }
 
     /// Leaves a tombstone for a row that is about to go, if a checkpoint has its key.
+    #[inline]
     fn leave_tombstone(&mut self, slot_id: SlotId) {
         if let Some(place) = self.store.place(slot_id) {
             self.tombstones.push(self.store.key(slot_id), place.is_key_in_base());
@@ -412,8 +414,7 @@ impl Table {
         if let Some(order) = &mut self.order {
             order.remove(self.store.key(slot_id));
         }
-        self.sizes.note_change(rank, Some(self.store.size(slot_id)), None);
-        self.store.remove(slot_id);
+        self.sizes.note_change(rank, Some(self.store.remove(slot_id)), None);
     }
 
     #[inline]

@@ -52,6 +52,12 @@ impl SlotSize {
         })
     }
 
+    /// A small number that no other size has.
+    #[inline(always)]
+    pub fn number(self) -> usize {
+        self.0.map_or(0, |it| usize::from(it.get() / 8))
+    }
+
     /// The number of slots in a page. They fill a power of two of bytes, which an allocator does
     /// not round up.
     pub fn slots(self) -> u32 {

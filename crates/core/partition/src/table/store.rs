@@ -6,21 +6,15 @@
 //! one page's rows into them and frees the page. So memory follows the number of rows, down as well
 //! as up.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use kore_model::Row;
 
 use super::RowRef;
 use super::page::{Page, SLOTS_MAX, SlotSize};
 use super::saved_places::{SavedPlace, SavedPlaces};
+use super::size_classes::SizeClasses;
 use crate::DefragmentStep;
 use crate::checkpoint_segments::SegmentId;
 use crate::slab::Slab;
-
-/// A size class may have a page's worth of free slots, plus one for this many rows, up to
-/// [`FREE_SLOTS_MAX`].
-const ROWS_PER_FREE_SLOT: usize = 64;
-const FREE_SLOTS_MAX: usize = 4096;
 
 /// A page's number and a slot in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +24,7 @@ pub(super) struct SlotId(u32);
 #[derive(Clone, Debug, Default)]
 pub(super) struct RowStore {
     pages: Slab<Page>,
-    classes: BTreeMap<SlotSize, SizeClass>,
+    classes: SizeClasses,
     /// The size classes that may need compaction.
     fragmented: Vec<SlotSize>,
     bytes: usize,
@@ -40,16 +34,6 @@ pub(super) struct RowStore {
     save_cursor: usize,
 }
 
-/// The pages of one slot size.
-#[derive(Clone, Debug, Default)]
-struct SizeClass {
-    /// The pages that have free slots. New rows go to the front one, and compaction empties the
-    /// back one.
-    partial_pages: VecDeque<u32>,
-    rows: usize,
-    free_slots: usize,
-}
-
 impl SlotId {
     fn new(page: usize, slot: usize) -> Self {
         Self((page * SLOTS_MAX as usize + slot).try_into().expect("a table fits in memory"))
@@ -57,32 +41,6 @@ impl SlotId {
 
     fn split(self) -> (usize, usize) {
         ((self.0 / SLOTS_MAX) as usize, (self.0 % SLOTS_MAX) as usize)
-    }
-}
-
-impl SizeClass {
-    fn is_fragmented(&self, slot_size: SlotSize) -> bool {
-        let spare = (self.rows / ROWS_PER_FREE_SLOT).min(FREE_SLOTS_MAX);
-        self.free_slots.checked_sub(spare).is_some_and(|over| over > slot_size.slots() as usize)
-    }
-
-    #[cold]
-    fn add_page(&mut self, slot_size: SlotSize, pages: &mut Slab<Page>) {
-        self.partial_pages.push_back(pages.insert(Page::new(slot_size, self.rows == 0)) as u32);
-        self.free_slots = slot_size.slots() as usize;
-    }
-
-    /// Takes the first free slot, and returns its page and its number there.
-    #[inline(always)]
-    fn take_free_slot(&mut self, pages: &Slab<Page>) -> (usize, usize) {
-        let number = self.partial_pages[0] as usize;
-        let page = &pages[number];
-        let used = page.used;
-        if page.has_one_free_slot() {
-            self.partial_pages.pop_front();
-        }
-        self.free_slots -= 1;
-        (number, used.trailing_ones() as usize)
     }
 }
 
@@ -166,7 +124,7 @@ impl RowStore {
 
     #[inline(never)]
     fn take_slot(&mut self, slot_size: SlotSize) -> (usize, usize) {
-        let class = self.classes.entry(slot_size).or_default();
+        let class = self.classes.get_or_add(slot_size);
         if class.free_slots == 0 {
             class.add_page(slot_size, &mut self.pages);
         }
@@ -203,16 +161,17 @@ impl RowStore {
         slot_id
     }
 
-    /// Frees the slot. No other row moves until [`Self::compact`].
-    pub fn remove(&mut self, slot_id: SlotId) {
+    /// Frees the slot, and returns its size. No other row moves until [`Self::compact`].
+    pub fn remove(&mut self, slot_id: SlotId) -> usize {
         let (number, slot) = slot_id.split();
         let page = &mut self.pages[number];
         let slot_size = page.slot_size();
-        let class = self.classes.get_mut(&slot_size).expect("a page has a size class");
+        let class = self.classes.get_mut(slot_size).expect("a page has a size class");
         if page.is_full() {
             class.partial_pages.push_front(number as u32);
         }
-        self.bytes -= page.slot(slot).len();
+        let size = page.slot(slot).len();
+        self.bytes -= size;
         self.dirty -= (page.dirty >> slot & 1) as usize;
         page.clear(slot);
         (class.rows, class.free_slots) = (class.rows - 1, class.free_slots + 1);
@@ -220,13 +179,14 @@ impl RowStore {
             self.pages.remove(number);
             let at = class.partial_pages.iter().position(|&other| other as usize == number);
             class.partial_pages.remove(at.expect("an empty page has free slots"));
-            class.free_slots -= slot_size.slots() as usize;
+            class.free_slots -= class.page_slots;
         }
         if class.rows == 0 {
-            self.classes.remove(&slot_size);
-        } else if class.is_fragmented(slot_size) && self.fragmented.last() != Some(&slot_size) {
+            self.classes.remove(slot_size);
+        } else if class.is_fragmented() && self.fragmented.last() != Some(&slot_size) {
             self.fragmented.push(slot_size);
         }
+        size
     }
 
     pub fn may_be_fragmented(&self) -> bool {
@@ -238,12 +198,12 @@ impl RowStore {
     #[inline(never)]
     pub fn compact(&mut self, mut moved: impl FnMut(&[u8], SlotId, SlotId)) {
         while let Some(slot_size) = self.fragmented.pop() {
-            let Some(class) = self.classes.get_mut(&slot_size) else { continue };
-            while class.is_fragmented(slot_size) {
+            let Some(class) = self.classes.get_mut(slot_size) else { continue };
+            while class.is_fragmented() {
                 let number =
                     class.partial_pages.pop_back().expect("some page has the free slots") as usize;
                 let old = self.pages.remove(number);
-                class.free_slots -= (slot_size.slots() - old.used.count_ones()) as usize;
+                class.free_slots -= class.page_slots - old.used.count_ones() as usize;
                 for from in set_bits(old.used) {
                     let (page, slot) = class.take_free_slot(&self.pages);
                     self.pages[page].move_from(slot, &old, from);
@@ -297,7 +257,7 @@ impl RowStore {
             (page.dirty, page.saved) = (page.used, 0);
         }
         self.places = SavedPlaces::default();
-        self.dirty = self.classes.values().map(|class| class.rows).sum();
+        self.dirty = self.classes.rows();
     }
 
     /// The rows that have changed since they were last saved.
