@@ -113,7 +113,7 @@ impl RaftGroup {
     pub(super) fn send_fast_append_ack(&self, leader: NodeId, log_id: LogId, cx: &mut Context) {
         self.assert_ack_is_synced(log_id.index);
         let ack = FastAppendAck { log_id, eligibility: self.eligibility(cx) };
-        cx.send_copy(leader, self.group, &Message::FastAppendAck(ack).into());
+        self.send_plain(leader, Message::FastAppendAck(ack), cx);
     }
 
     pub fn receive_fast_append_ack(&mut self, follower: NodeId, ack: FastAppendAck, cx: &Context) {

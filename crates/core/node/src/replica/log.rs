@@ -382,7 +382,7 @@ impl Storage for LogStorage {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        self.log_id_at(index).map(|log_id| log_id.term).ok_or(StorageError::Unavailable.into())
+        Ok(self.log_id_at(index).ok_or(StorageError::Unavailable)?.term)
     }
 
     fn first_index(&self) -> raft::Result<u64> {

@@ -31,6 +31,7 @@ mod snapshot;
 mod truncation;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::ManuallyDrop;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -599,6 +600,12 @@ impl RaftGroup {
 
     fn send(&self, to: NodeId, message: Message, cx: &mut Context) {
         cx.send(to, self.group, message.into());
+    }
+
+    /// The same for a frequent message that owns no memory, and so need not be dropped.
+    #[inline(always)]
+    fn send_plain(&self, to: NodeId, message: Message, cx: &mut Context) {
+        cx.send_copy(to, self.group, &ManuallyDrop::new(message.into()));
     }
 }
 

@@ -197,7 +197,7 @@ impl RaftGroup {
         if self.recovery.knows_its_term() && self.term() <= request.term {
             let time = cx.state.clock.map(|clocks| clocks.for_leader(cx.now.instant));
             let log_age = (self.last_log_id(), self.checkers.log_age(cx.now.instant));
-            cx.send_copy(leader, self.group, &Message::ReadIndexAck(request, time, log_age).into());
+            self.send_plain(leader, Message::ReadIndexAck(request, time, log_age), cx);
         }
     }
 
@@ -282,7 +282,7 @@ impl RaftGroup {
     ) {
         let id = cx.id();
         for node in nodes.filter(|&node| node != id) {
-            cx.send_copy(node, self.group, &Message::ReadIndex(request).into());
+            self.send_plain(node, Message::ReadIndex(request), cx);
         }
     }
 }

@@ -103,7 +103,7 @@ impl PendingEntries {
         if at > 0 && self.entries[at - 1].takes(round, confirmed) {
             return at - 1;
         }
-        let builder = EntryBuilder::empty(self.capacity);
+        let builder = EntryBuilder::empty(self.capacity + self.capacity / 4);
         self.entries.insert(at, PendingEntry { builder, round, dates_a_batch: false });
         at
     }
