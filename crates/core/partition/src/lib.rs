@@ -107,13 +107,7 @@ fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {
 #[inline(always)]
 fn slice_of(buffer: &bytes::Bytes, part: &[u8]) -> bytes::Bytes {
     let start = part.as_ptr().addr().wrapping_sub(buffer.as_ptr().addr());
-    if part.is_empty() || part.len() > buffer.len().saturating_sub(start) {
-        return buffer.slice_ref(part);
-    }
-    let mut slice = buffer.clone();
-    bytes::Buf::advance(&mut slice, start);
-    slice.truncate(part.len());
-    slice
+    if part.is_empty() { bytes::Bytes::new() } else { buffer.slice(start..start + part.len()) }
 }
 
 /// Marks a code path that few runs reach. The simulator counts these marks, and reports any that it

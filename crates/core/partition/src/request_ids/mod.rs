@@ -320,11 +320,18 @@ impl RequestIds {
                 (BucketKey::after(began + keep), time_bounds.latest, true)
             }
         };
-        assert!(self.find(id).is_none(), "a request ID gets one outcome");
         let outcome = PackedOutcome::from_slice(outcome);
         let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, outcome };
-        let bucket = self.insert(key, until, is_chosen, stored);
-        if bucket.saved + 1 == bucket.outcomes.len() {
+        // A generated ID can be in no other bucket.
+        let is_stored_anywhere = is_chosen && self.place_of_chosen(id.digest).is_some();
+        let mut was_saved = false;
+        self.insert_after(key, until, is_chosen, stored, |bucket| {
+            let is_stored =
+                if is_chosen { is_stored_anywhere } else { bucket.find(&id.digest).is_some() };
+            assert!(!is_stored, "a request ID gets one outcome");
+            was_saved = bucket.saved == bucket.outcomes.len();
+        });
+        if was_saved {
             self.dirty.insert(key);
         }
     }
@@ -448,20 +455,30 @@ impl RequestIds {
         &self.buckets[&key].outcomes[at as usize]
     }
 
+    fn insert(&mut self, key: BucketKey, until: Timestamp, is_chosen: bool, stored: StoredOutcome) {
+        self.insert_after(key, until, is_chosen, stored, |_| {});
+    }
+
+    /// `look` is first shown the bucket, which saves it a search.
     #[inline(always)]
-    fn insert(
+    fn insert_after(
         &mut self,
         key: BucketKey,
         until: Timestamp,
         is_chosen: bool,
         stored: StoredOutcome,
-    ) -> &mut TimeBucket {
+        look: impl FnOnce(&TimeBucket),
+    ) {
         self.len += 1;
         self.bytes += stored.bytes();
-        if !self.buckets.contains_key(&key) {
-            self.create_bucket(key);
-        }
-        let bucket = self.buckets.get_mut(&key).expect("the bucket has been created");
+        let bucket = match self.buckets.get_mut(&key) {
+            Some(bucket) => bucket,
+            None => {
+                self.create_bucket(key);
+                self.buckets.get_mut(&key).expect("the bucket has been created")
+            }
+        };
+        look(bucket);
         bucket.bytes += stored.bytes();
         let TimeBucket { outcomes, index, .. } = bucket;
         // Doubling would leave a quarter of all this memory unused.
@@ -479,7 +496,6 @@ impl RequestIds {
         prefetch_bytes(outcomes.as_ptr().wrapping_add(outcomes.len() + 2), 1);
         outcomes.push(stored);
         bucket.until = bucket.until.max(until);
-        bucket
     }
 
     /// Sizes the new bucket by the one before, so that it seldom has to grow.

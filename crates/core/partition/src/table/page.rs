@@ -16,6 +16,8 @@ pub(super) const SLOTS_MAX: u32 = u64::BITS;
 const SMALL_BYTES: usize = 4 << 10;
 /// The processor fetches the rest of a longer row by itself, as that is read.
 const PREFETCHED_BYTES: usize = 256;
+/// A page that is being filled adds about this much of slots at a time.
+const ZEROED_BYTES: usize = 1024;
 
 /// The size of a page's slots, or `None` for large rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -146,7 +148,7 @@ impl Page {
                 let size = usize::from(*slot_bytes);
                 let start = slot.wrapping_mul(size);
                 if bytes.len() == start {
-                    add_slot(bytes, *slot_bytes, slot);
+                    add_slots(bytes, *slot_bytes, slot);
                 }
                 &mut bytes[start..][..size]
             }
@@ -193,13 +195,14 @@ impl Page {
 }
 
 #[inline(never)]
-fn add_slot(bytes: &mut Vec<u8>, slot_bytes: u16, slot: usize) {
+fn add_slots(bytes: &mut Vec<u8>, slot_bytes: u16, slot: usize) {
     let size = usize::from(slot_bytes);
     if bytes.capacity() < bytes.len() + size {
         let slots = SlotSize(NonZeroU16::new(slot_bytes)).slots() as usize;
         bytes.reserve_exact((slot + 1).next_power_of_two().min(slots) * size - bytes.len());
     }
-    bytes.resize(bytes.len() + size, 0);
+    let ahead = (bytes.capacity() - bytes.len()).min(ZEROED_BYTES) / size;
+    bytes.resize(bytes.len() + ahead.max(1) * size, 0);
 }
 
 #[inline(never)]
