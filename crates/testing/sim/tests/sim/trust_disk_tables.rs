@@ -3,6 +3,7 @@
 
 use kore_control::{GroupId, MetadataChange};
 use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_node::LocalReplicaStatus;
 use kore_sim::lost_majority::recover;
 use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Shape, World, wall_clock};
 
@@ -222,15 +223,30 @@ fn a_partition_of_a_lost_history_takes_no_part_in_a_batch_of_the_new_one() -> Ju
 
     [A, C].into_iter().for_each(|host| world.cluster.cut_power(host));
     world.cluster.put_back(A, &lost);
-    world.cluster.network.intercept(|packet| {
-        let is_across = (packet.from.0 > 2) != (packet.to.0 > 2);
-        match packet.envelope.group() {
-            GroupId::Control if is_across => Delivery::Drop,
-            _ => Delivery::Pass,
-        }
-    });
+    let cut_control = |world: &mut World, passes_heartbeats: bool| {
+        world.cluster.network.heal();
+        world.cluster.network.intercept(move |packet| {
+            let is_across = (packet.from.0 > 2) != (packet.to.0 > 2);
+            match packet.envelope.group() {
+                _ if passes_heartbeats && packet.envelope.is_heartbeat() => Delivery::Pass,
+                GroupId::Control if is_across => Delivery::Drop,
+                _ => Delivery::Pass,
+            }
+        })
+    };
+    // Trust would wait for the newer map that heartbeats tell of.
+    cut_control(&mut world, false);
     trust(&mut world, [A, B])?;
     world.run_for(10 * A_MOMENT)?;
+    // A leader takes no letter until heartbeats have told its node the time.
+    cut_control(&mut world, true);
+    world.run_for(10 * A_MOMENT)?;
+    let is_open = |host| {
+        let clocks = world.cluster[host].process().expect("it runs").clocks;
+        let is_served = |it: &LocalReplicaStatus| it.group == GROUP && it.serving;
+        !clocks.state.is_in_doubt() && world.cluster.status(host).iter().any(is_served)
+    };
+    assert!([A, B].into_iter().any(is_open), "the lost history's partition takes letters");
     let catalog = world.cluster.map().catalog.clone();
     let key_on = |partition| {
         let mut keys = (0..).map(|nth| Key::new("guests", format!("k{nth}")));
