@@ -28,6 +28,15 @@ Each row is the meter's count with 48 groups, before and after that step alone. 
 | a handler for each kind of letter, and plain votes that are never an enum | 1,600 | [letters](letters.md) |
 | a sweep in one pass | 2,700 | [one-pass-sweep](one-pass-sweep.md) |
 | a round of ReadIndex counts its answers before it looks at them | 200 | |
+| the log's records written in place, chunks handed over with no copy, and a handler for each message of an entry or a read | 1,800 | |
+| size classes found by number, expiries in plain vectors, and offsets found by one comparison for each log | 900 | |
+| mimalloc's plain call for blocks that need no special alignment, and milliseconds compared without a `Duration` | 300 | |
+| no drop of a message that owns nothing, and a quarter more room in a new entry | 200 | |
+| one search of a request ID's bucket for its assertion and its insert, and new slots zeroed 1 KiB at a time | 500 | |
+
+The last five rows come from two builds, of three rows and of two, and are told apart by the stages that they changed. They left the simulator's trace hash as it was.
+The old meter and the new ran at once on one core of a busy machine, with the driver's time included. In three such pairs, the first three rows saved 2.6, 3.2 and 4.6% of user time, and all five saved 1.5, 3.2 and 3.4%.
+**So the last two rows saved no time that could be measured.**
 
 ## Where it stands
 
@@ -35,21 +44,21 @@ Each row is the meter's count with 48 groups, before and after that step alone. 
 
 | flags | before | after | misses of the instruction cache | bytes logged |
 |---|--:|--:|---|--:|
-| none: 48 groups | 125,600 | 67,800 | 4,080 to 2,330 | 2,670 to 2,623 |
-| `--raft-groups 18` | 116,000 | 61,200 | 3,240 to 1,850 | 2,581 |
+| none: 48 groups | 125,600 | 64,100 | 4,080 to 2,100 | 2,670 to 2,623 |
+| `--raft-groups 18` | 116,000 | 58,500 | 3,240 to 1,680 | 2,581 |
 | `--hot-balance` | 143,000 | 77,700 | 5,110 to 2,990 | 2,794 |
 | `--chosen-id` | 137,500 | 78,400 | 4,480 to 2,640 | 2,787 |
 
-The last three counts before are of `aee78dda`, whose first row was 124,700.
+The last three counts before are of `aee78dda`, whose first row was 124,700. The last two counts after lack the last five steps, and compare with 67,800.
 
 | stage | before | after | the spike's lane |
 |---|--:|--:|--:|
-| plan | 11,300 | 7,300 | 5,200 |
-| admission, letters and what leaders do | 39,900 | 14,100 | 10,300 |
-| apply, on three replicas | 57,000 | 31,200 | 18,700 |
-| get and ReadIndex | 2,900 | 2,500 | 2,500 |
-| expiry | 6,000 | 3,100 | 2,800 |
-| Raft, the log and ticks | 8,400 | 9,600 | 8,500 |
+| plan | 11,300 | 7,200 | 5,200 |
+| admission, letters and what leaders do | 39,900 | 14,000 | 10,300 |
+| apply, on three replicas | 57,000 | 29,900 | 18,700 |
+| get and ReadIndex | 2,900 | 2,300 | 2,500 |
+| expiry | 6,000 | 2,800 | 2,800 |
+| Raft, the log and ticks | 8,400 | 7,800 | 8,500 |
 
 The last row's profile now includes decoding Raft's messages, which was counted with the letters.
 Most of the gap to the lane is in applying. The lane assumed that a sub-batch has only puts, and it had fixed headers on rows.
@@ -59,3 +68,7 @@ Most of the gap to the lane is in applying. The lane assumed that a sub-batch ha
 - **From a client's bytes to a job, and from a receipt to bytes.** The meter does not see these. In one profile of the old nodes on a busy machine, decoding calls took under half of what planning did, and encoding responses a fifth.
   Both already skip Protobuf's generated messages. To plan straight from the bytes would need a second copy of the limits and of authorization, so it was not built.
 - **A row's partition in its operation,** which would save replicas a hash of each new key. The profile bounds that at 600.
+- **The rest of Raft and the log,** which is 6,900 without ticks. The records' checksums are 1,400 of that, and copies of payloads about 1,000, with most of its cache misses.
+  A follower would copy once less if its entries were slices of the log's chunk. But an intent that lingers would then keep every group's entries of that iteration in memory.
+- **The planner.** Writing the sub-batches takes 2,500, the fingerprint 1,500 and finding the groups 1,500. No line of those takes more than about 300, and the fingerprint's bytes are a format.
+- **A better guess at the size of a run of envelopes,** which counted the runs that were closed when full. It saved nothing.
