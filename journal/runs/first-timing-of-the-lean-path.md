@@ -50,5 +50,3 @@ That fits a cache on the host which is written back after half a minute, though 
 Events and checkpoints make about 1,950 such bytes an update, which allows 87,000 to 123,000 a second. Three copies of only what must last half a minute are about 1,550 by our sums, which would allow 110,000 to 155,000.
 
 [Smaller checkpoints](../bytes-on-disk.md) have since gone towards that floor.
-
-One branch is kept in the history, unfinished and unreviewed: "history: keep the cheaper Raft path" takes more instructions off an update.
