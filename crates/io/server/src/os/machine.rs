@@ -136,16 +136,18 @@ fn cpu_set(cores: &[usize]) -> CpuSet {
     set
 }
 
-/// The machine's memory, or what this process's cgroups allow if that is less.
+/// The machine's memory, or what this process's cgroups allow if that is less. Beyond `memory.high`
+/// the kernel stalls the process, which is no better than the kill at `memory.max`.
 pub fn memory_bytes() -> Option<u64> {
     let cgroups = read_to_string("/proc/self/cgroup").unwrap_or_default();
     let files = cgroups.lines().flat_map(|line| {
-        let (root, name) = match line.split(':').nth(1) {
-            Some("") => ("/sys/fs/cgroup", "memory.max"),
-            _ => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+        let (root, names): (_, &[_]) = match line.split(':').nth(1) {
+            Some("") => ("/sys/fs/cgroup", &["memory.max", "memory.high"]),
+            _ => ("/sys/fs/cgroup/memory", &["memory.limit_in_bytes"]),
         };
         let path = Path::new(line.split_once(":/").map_or("", |(_, path)| path));
-        path.ancestors().map(move |cgroup| Path::new(root).join(cgroup).join(name))
+        let dirs = path.ancestors().map(move |cgroup| Path::new(root).join(cgroup));
+        dirs.flat_map(move |dir| names.iter().map(move |name| dir.join(name)))
     });
     let allowed = files.filter_map(|file| read_to_string(file).ok()?.trim().parse().ok());
     allowed.chain(kibibytes("/proc/meminfo", "MemTotal:")).min()

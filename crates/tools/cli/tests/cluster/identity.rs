@@ -201,7 +201,7 @@ async fn a_replacement_writes_nothing_to_a_volume_that_is_mounted_over_it() {
 }
 
 /// Runs the test again in a mount namespace of its own. Returns false in that second run.
-fn has_run_with_own_mounts(test: &str) -> bool {
+pub fn has_run_with_own_mounts(test: &str) -> bool {
     const INSIDE: &str = "KORE_HAS_OWN_MOUNTS";
     if env::var_os(INSIDE).is_some() {
         return false;

@@ -21,6 +21,7 @@ mod batches;
 mod bench;
 mod broken_links;
 mod call_timeouts;
+mod cgroups;
 mod changes;
 mod client_errors;
 mod clocks;
