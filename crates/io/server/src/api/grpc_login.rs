@@ -14,7 +14,6 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -32,6 +31,7 @@ use tonic::server::NamedService;
 use tonic::transport::server::Connected;
 use tower::Service;
 
+use crate::os::sockets::SPARE_LIFETIME;
 use crate::security::{PendingLogin, PendingLogins, Principal, Protocol};
 use crate::shared::inbox::BUSY;
 use crate::shared::node::Node;
@@ -41,7 +41,6 @@ use crate::shared::node::Node;
 /// megabytes.
 const ANONYMOUS_BYTES_MAX: usize = 64 << 10;
 const ANONYMOUS_REQUESTS_MAX: usize = 32;
-const SPARE_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A client's connection, as the gRPC server reads and writes it.
 pub struct GrpcSocket {

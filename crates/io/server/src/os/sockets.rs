@@ -28,6 +28,8 @@ const PERCENT_FOR_PEERS: u64 = 6;
 const PERCENT_FOR_RELAYS: u64 = 12;
 const PERCENT_FOR_CLIENTS: u64 = 100 - PERCENT_FOR_FILES - PERCENT_FOR_PEERS - PERCENT_FOR_RELAYS;
 const OPERATORS_MAX: u64 = 256;
+/// How long an operator's connection may stay while there is no room for clients.
+pub const SPARE_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The process's limit on open files, which decides whether one more connection may stay.
 #[derive(Clone, Copy)]

@@ -70,13 +70,20 @@ async fn a_secured_node_whose_slots_are_all_taken_answers_status_calls() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_with_no_descriptor_for_a_client_answers_operators_and_the_planner() {
     for secure in [false, true] {
-        let mut kore = Kore::start_with(Options { secure, ..Kore::options(4) }).await;
+        let options = Options { secure, reserves_http: true, ..Kore::options(4) };
+        let mut kore = Kore::start_with(options).await;
         // Clients get only the first 76% of the descriptors.
         kore.limit_descriptors(2000, 1530);
         kore.nodes.kill(0);
         kore.nodes.restart(0).unwrap();
         kore.nodes.wait_ready().unwrap();
         assert_full_but_answers(&kore, "too few file descriptors").await;
+        let token = std::fs::read_to_string(kore.nodes.root_token_file()).unwrap_or_default();
+        let http = kore.http(0).with("authorization", &format!("Bearer {}", token.trim()));
+        for path in ["/livez", "/metrics"] {
+            assert_eq!(http.get(path).await.status, 200, "{path}");
+        }
+        assert!(http.send("GET", "/v1/tables", None).await.is_err());
 
         let drained = kore.client.map().node_at(kore.nodes.address(1)).unwrap();
         kore.run(&format!("cluster drain {drained}")).text();

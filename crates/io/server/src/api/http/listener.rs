@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -18,9 +20,10 @@ use tracing::debug;
 use super::HttpGateway;
 use super::guard::HttpConnection;
 use crate::Error;
-use crate::os::sockets::{self, DescriptorLimit};
-use crate::security::Principal;
+use crate::os::sockets::{self, DescriptorLimit, SPARE_LIFETIME};
+use crate::security::{PendingLogins, Principal};
 
+const FOR_OPERATORS: [&str; 3] = ["/livez", "/readyz", "/metrics"];
 const DEFAULT_PORT: u16 = 7480;
 const CONNECTIONS_MIN: u64 = 64;
 const CONNECTIONS_MAX: u64 = 4096;
@@ -73,18 +76,21 @@ pub async fn accept(
     slots: FairPool,
     routes: Router,
 ) {
+    let reserve = Arc::new(PendingLogins::with_limit(descriptors.for_operators()));
     loop {
         let (socket, caller) = sockets::accept_next(&listener).await;
-        if !socket
-            .set_nodelay(true)
-            .and_then(|()| descriptors.admits_client(&socket))
-            .unwrap_or(false)
-        {
-            continue;
-        }
+        let has_room = socket.set_nodelay(true).and_then(|()| descriptors.admits_client(&socket));
+        let spare = match has_room {
+            Ok(true) => None,
+            Ok(false) if descriptors.admits_peer(&socket) => {
+                Some(reserve.enter(caller.ip(), SPARE_LIFETIME))
+            }
+            _ => continue,
+        };
         let (gateway, routes, slots) = (gateway.clone(), routes.clone(), slots.clone());
         tokio::spawn(async move {
-            if let Err(error) = serve(socket, caller, &gateway, routes, &slots).await {
+            let serving = serve(socket, caller, &gateway, routes, &slots, spare.is_some());
+            if let Some(Err(error)) = spare.unwrap_or_default().run(serving).await {
                 debug!(%caller, %error, "lost an HTTP connection");
             }
         });
@@ -93,25 +99,36 @@ pub async fn accept(
 
 /// Serves one connection. On a secured node, it holds a slot only while it has a valid token, and
 /// soon expires without one. So neither attackers nor former users can keep users out.
+///
+/// A spare connection is one for which clients have no descriptor left. It takes one probe or scrape,
+/// so that a full node is not restarted as dead.
 async fn serve(
     socket: TcpStream,
     caller: SocketAddr,
     gateway: &HttpGateway,
     routes: Router,
     slots: &FairPool,
+    is_spare: bool,
 ) -> io::Result<()> {
     let security = &gateway.security;
     let mut login = security.begin_login(caller);
     let socket = login.run(security.accept(socket)).await.ok_or(TimedOut)??;
     let connection = Arc::new(HttpConnection::new(caller));
-    let service = service_fn(|mut request| {
+    let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        routes.clone().oneshot(request)
+        let is_served = !is_spare || FOR_OPERATORS.contains(&request.uri().path());
+        let response = routes.clone().oneshot(request);
+        async move {
+            match is_served {
+                true => response.await.map_err(io::Error::other),
+                false => Err(io::Error::other("there is no room for a client")),
+            }
+        }
     });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(HEADERS_TIMEOUT);
     // Vectored writes avoid a copy, so a response counts against the budget until it has been sent.
-    server.max_buf_size(BUFFER_BYTES_MAX).writev(true);
+    server.max_buf_size(BUFFER_BYTES_MAX).writev(true).keep_alive(!is_spare);
     let serving = server.serve_connection(TokioIo::new(socket), service);
     let take_slot = || {
         let slot = slots.take(connection.principal().as_ref().and_then(Principal::user), 1);
