@@ -101,6 +101,20 @@ groups:
           summary: "{{ $labels.instance }} cannot use the tier, or is far behind with its uploads."
           runbook: docs/runbooks.md#koretierfailing
 
+      - alert: KoreCertificateExpiring
+        expr: kore_certificate_left_seconds < kore_certificate_warning_seconds
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its authority's, expires in {{ $value | humanizeDuration }}."
+          runbook: docs/runbooks.md#korecertificateexpiring
+
+      - alert: KoreCertificateExpiring
+        expr: kore_certificate_left_seconds < kore_certificate_warning_seconds / 10
+        labels: { severity: critical }
+        annotations:
+          summary: "In {{ $value | humanizeDuration }}, nobody can connect to {{ $labels.instance }}. Renew its certificate."
+          runbook: docs/runbooks.md#korecertificateexpiring
+
       - alert: KoreBatchesUndecided
         expr: max by (job) (kore_oldest_intent_age_seconds) > 10
         for: 30s

@@ -1766,6 +1766,8 @@ type NodeStatus struct {
 	// The version of its map, or 0 while a power cut could still take that map from it.
 	SyncedMapVersion uint64       `protobuf:"varint,15,opt,name=synced_map_version,json=syncedMapVersion,proto3" json:"synced_map_version,omitempty"`
 	Clocks           *ClockStatus `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	// When the node's certificate or its authority's expires, in Unix milliseconds. Absent unless that is near.
+	CertificateExpiresMs *uint64 `protobuf:"varint,25,opt,name=certificate_expires_ms,json=certificateExpiresMs,proto3,oneof" json:"certificate_expires_ms,omitempty"`
 	// Absent if the node was started without `--tier`.
 	Tier *TierStatus `protobuf:"bytes,30,opt,name=tier,proto3" json:"tier,omitempty"`
 	// The tables and streams that each take a tenth or more of the data directory, largest first.
@@ -1918,6 +1920,13 @@ func (x *NodeStatus) GetClocks() *ClockStatus {
 		return x.Clocks
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetCertificateExpiresMs() uint64 {
+	if x != nil && x.CertificateExpiresMs != nil {
+		return *x.CertificateExpiresMs
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetTier() *TierStatus {
@@ -3401,7 +3410,7 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\tretention\x18\x05 \x01(\v2\x12.kore.v1.RetentionR\tretention\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12/\n" +
-	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\xb9\x06\n" +
+	"\aconfigs\x18\a \x01(\v2\x15.kore.v1.TopicConfigsR\aconfigs\"\x8f\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
@@ -3423,11 +3432,13 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\fsilent_peers\x18\r \x03(\rR\vsilentPeers\x12-\n" +
 	"\bslowness\x18\x0e \x01(\v2\x11.kore.v1.SlownessR\bslowness\x12,\n" +
 	"\x12synced_map_version\x18\x0f \x01(\x04R\x10syncedMapVersion\x12,\n" +
-	"\x06clocks\x18\x14 \x01(\v2\x14.kore.v1.ClockStatusR\x06clocks\x12'\n" +
+	"\x06clocks\x18\x14 \x01(\v2\x14.kore.v1.ClockStatusR\x06clocks\x129\n" +
+	"\x16certificate_expires_ms\x18\x19 \x01(\x04H\x00R\x14certificateExpiresMs\x88\x01\x01\x12'\n" +
 	"\x04tier\x18\x1e \x01(\v2\x13.kore.v1.TierStatusR\x04tier\x121\n" +
 	"\alargest\x18( \x03(\v2\x17.kore.v1.CollectionSizeR\alargest\x12!\n" +
 	"\ffull_streams\x18) \x03(\rR\vfullStreams\x12+\n" +
-	"\x11uncounted_streams\x18* \x03(\rR\x10uncountedStreams\"\x8b\x01\n" +
+	"\x11uncounted_streams\x18* \x03(\rR\x10uncountedStreamsB\x19\n" +
+	"\x17_certificate_expires_ms\"\x8b\x01\n" +
 	"\tNodeSizes\x12+\n" +
 	"\x04held\x18\x01 \x03(\v2\x17.kore.v1.CollectionSizeR\x04held\x12)\n" +
 	"\x03led\x18\x02 \x03(\v2\x17.kore.v1.CollectionSizeR\x03led\x12&\n" +
@@ -3674,6 +3685,7 @@ func file_kore_v1_cluster_proto_init() {
 		(*PendingDrop_Table)(nil),
 		(*PendingDrop_Stream)(nil),
 	}
+	file_kore_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}

@@ -9,9 +9,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_control::ClusterMap;
 use kore_model::NodeId;
-use tokio::net::TcpStream;
 
 use crate::Error;
+use crate::transport::Resolved;
 
 /// How many other nodes are tried if the seed's own advertised address fails.
 const OTHERS_MAX: usize = 8;
@@ -42,8 +42,9 @@ pub async fn check(
 }
 
 async fn reach(address: &str, timeout: Duration) -> Result<(), String> {
-    match tokio::time::timeout(timeout, TcpStream::connect(address)).await {
-        Ok(connected) => connected.map(drop).map_err(|error| error.to_string()),
-        Err(_) => Err(format!("no connection in {timeout:?}")),
-    }
+    let connected = async { Resolved::of(address).await?.connect(timeout).await };
+    connected.await.map(drop).map_err(|error| match error.kind() {
+        std::io::ErrorKind::TimedOut => format!("no connection in {timeout:?}"),
+        _ => error.to_string(),
+    })
 }

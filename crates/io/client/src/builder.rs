@@ -3,27 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::future::join_all;
 use kore_control::{ClusterMap, Token};
 use kore_model::Invalid;
 use kore_tls::Connector;
 use kore_wire::{ClusterDescription, DEFAULT_TIMEOUT};
-use rand::seq::SliceRandom;
 use tonic::transport::Endpoint;
 
 use crate::driver::Driver;
-use crate::transport::{ClientCredentials, ConnectTarget, Detour, Grpc, GrpcClient};
+use crate::transport::{
+    ClientCredentials, ConnectTarget, Detour, Grpc, GrpcClient, Resolved, TokenSource,
+    first_success, unreachable,
+};
 use crate::{Client, Error, advertised};
-
-/// How long to wait for one seed before trying the next as well.
-const NEXT_SEED_DELAY: Duration = Duration::from_millis(250);
 
 /// The settings of a [`Client`].
 #[derive(Clone, Debug)]
 pub struct ClientBuilder {
     timeout: Duration,
-    credentials: ClientCredentials,
+    pub(crate) credentials: ClientCredentials,
 }
 
 impl Default for ClientBuilder {
@@ -46,7 +44,7 @@ impl ClientBuilder {
 
     /// Sets the token to log in with. It is sent only over [`Self::tls`].
     pub fn token(mut self, token: impl Into<Token>) -> Self {
-        self.credentials.token = Some(token.into());
+        self.credentials.token = Some(TokenSource::Fixed(token.into()));
         self
     }
 
@@ -70,7 +68,10 @@ impl ClientBuilder {
         client.driver.set_seeds(self, seeds);
         let node = description.node;
         client.driver.with(|dispatcher| dispatcher.learn(client.driver.now(), description));
-        advertised::check(&seed, node, &client.map(), client.timeout).await?;
+        let map = client.map();
+        // A name's first look-up can take longer than a call may.
+        join_all(map.nodes().map(|(_, member)| Resolved::of(&member.address))).await;
+        advertised::check(&seed, node, &map, client.timeout).await?;
         Ok(client)
     }
 
@@ -99,32 +100,26 @@ impl ClientBuilder {
 
     pub(crate) async fn describe(
         &self,
-        mut seeds: Vec<String>,
+        seeds: Vec<String>,
     ) -> Result<(String, ClusterDescription), Error> {
-        let credentials = Arc::new(self.credentials.clone());
-        seeds.shuffle(&mut rand::rng());
-        let mut failure = Invalid::Malformed("no address to connect to was given".into()).into();
-        let (mut untried, mut asked) = (seeds.iter(), FuturesUnordered::new());
-        loop {
-            let ask = |seed: &str| {
-                let address = seed.to_owned();
-                GrpcClient::ask(
-                    ConnectTarget::any(seed, credentials.clone()),
-                    self.timeout,
-                    |node| node.describe(0),
-                )
-                .map_ok(|description| (address, description))
-            };
-            asked.extend(untried.next().map(String::as_str).map(ask));
-            match tokio::time::timeout(NEXT_SEED_DELAY, asked.next()).await {
-                Ok(Some(Ok(description))) => return Ok(description),
-                // A refused token is a more useful error than a seed that is down, so it is kept.
-                Ok(Some(Err(_))) if failure == Invalid::Unauthenticated.into() => {}
-                Ok(Some(Err(error))) => failure = error,
-                Ok(None) => return Err(failure),
-                Err(_still_waiting) => {}
-            }
-        }
+        let credentials = &Arc::new(self.credentials.clone());
+        let ask = |seed: String| async move {
+            let found = Resolved::of(&seed).await.map_err(|it| vec![unreachable(&seed, &it)])?;
+            // Each address may be another node, so each counts as a seed.
+            let description = first_success(found.split(), |address| {
+                let target = ConnectTarget::any(&seed, credentials.clone()).at(address);
+                GrpcClient::ask(target, self.timeout, |node| node.describe(0))
+            });
+            let description = description.await?;
+            Ok((seed, description))
+        };
+        first_success(seeds, ask).await.map_err(|failures: Vec<Vec<Error>>| {
+            // A refused token is a more useful error than a seed that is down.
+            let failures = failures.into_iter().flatten();
+            let failure = failures.max_by_key(|it| *it == Invalid::Unauthenticated.into());
+            failure
+                .unwrap_or(Invalid::Malformed("no address to connect to was given".into()).into())
+        })
     }
 }
 

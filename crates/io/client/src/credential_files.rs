@@ -1,23 +1,30 @@
 //! Loads the CA certificates and the token for a secured cluster, from files or the environment.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use kore_control::Token;
-use kore_tls::{Connector, Error};
+use kore_tls::{Connector, Error, FollowedFile};
 
 use crate::ClientBuilder;
+use crate::transport::TokenSource;
 
 impl ClientBuilder {
     /// Trusts the certificate authorities in the file `ca`, and logs in with the token in the file
-    /// `token`.
+    /// `token`. Each new connection reads them again, so they can be replaced while the client runs.
     pub fn with_files(self, ca: Option<PathBuf>, token: Option<PathBuf>) -> Result<Self, Error> {
         let mut builder = match ca {
             Some(ca) => self.tls(Connector::trusting(ca)?),
             None => self,
         };
         if let Some(path) = token {
-            let text = std::fs::read_to_string(&path).map_err(|error| Error::new(&path, error))?;
-            builder = builder.token(Token::from(&*text));
+            let file = FollowedFile::open(&path, |bytes, path| {
+                match &*String::from_utf8_lossy(bytes.trim_ascii()) {
+                    "" => Err(Error::new(path, "it is empty")),
+                    text => Ok(Token::from(text)),
+                }
+            })?;
+            builder.credentials.token = Some(TokenSource::File(Arc::new(file)));
         }
         Ok(builder)
     }

@@ -80,5 +80,7 @@ pub use scan::{ScanCursor, TablePage, TableSize};
 pub use tail::{ConsumerRecord, Pages, Tail};
 pub use transport::Grpc;
 #[doc(hidden)]
+pub use transport::Resolved;
+#[doc(hidden)]
 pub use transport::{Connecting, Detour};
 pub use users::UserAltered;

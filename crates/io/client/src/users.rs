@@ -51,7 +51,7 @@ impl Client {
 
     /// Changes a user. It returns once every reachable node enforces the change.
     pub async fn alter_user(&self, name: &str, change: UserChange) -> Result<UserAltered, Error> {
-        let is_own = self.driver.credentials.token.as_ref().and_then(Token::user) == Some(name);
+        let is_own = self.driver.credentials.token().as_ref().and_then(Token::user) == Some(name);
         let may_lock_us_out =
             is_own && matches!(change, UserChange::Drop | UserChange::RevokeToken(_));
         let knew_us = if may_lock_us_out { self.nodes_that_let_us_in().await } else { Vec::new() };

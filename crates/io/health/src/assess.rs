@@ -137,6 +137,7 @@ fn node_causes(map: &ClusterMap, status: &NodeStatus) -> impl Iterator<Item = Pr
         status.disk_is_full.then_some(ProblemCause::DiskFull { node }),
         status.is_stopping.then_some(ProblemCause::Stopping { node }),
         clocks::cause(node, status.clocks),
+        status.certificate_expires.map(|at| ProblemCause::CertificateExpiring { node, at }),
         status
             .slowness
             .filter(|_| !status.disk_is_hung)

@@ -97,6 +97,11 @@ pub enum ProblemCause {
         node: NodeId,
         resource: Resource,
     },
+    /// The node's certificate, or its authority's, expires soon.
+    CertificateExpiring {
+        node: NodeId,
+        at: kore_model::Timestamp,
+    },
     /// The stream has reached its quota on some node. One with no quota has half of a crowded disk, or is filling it.
     StreamFull {
         stream: String,
@@ -196,6 +201,7 @@ impl Problem {
         !matches!(
             self.cause,
             ProblemCause::KeysInDoubt
+                | ProblemCause::CertificateExpiring { .. }
                 | ProblemCause::LostDrop { .. }
                 | ProblemCause::StreamFull { .. }
                 | ProblemCause::UncountedEvents { .. }
@@ -286,6 +292,14 @@ impl Display for Problem {
                 write!(f, "Node {node} has lost contact with {}.\n  ", nodes(peers))?;
                 write!(f, "If they are running, check the network between them.")
             }
+            ProblemCause::CertificateExpiring { node, at } => write!(
+                f,
+                "Node {node}'s certificate, or its authority's, expires at {}.\n  \
+                 From then on nobody can connect to it. Renew it: see `kore certs issue`.",
+                humantime::format_rfc3339_seconds(
+                    std::time::UNIX_EPOCH + std::time::Duration::from_millis(at.0)
+                )
+            ),
             ProblemCause::Stopping { node } => write!(f, "Node {node} is stopping."),
             ProblemCause::NotFollowing { node } => {
                 write!(f, "Node {node} does not answer its leader in {groups}.")

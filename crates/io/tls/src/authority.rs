@@ -118,7 +118,7 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
 }
 
 /// The certificate is valid from long ago, so that a clock that is behind cannot refuse it.
-fn params(
+pub(crate) fn params(
     subject: &str,
     names: Vec<String>,
     lifetime: Duration,

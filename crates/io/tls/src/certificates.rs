@@ -3,7 +3,6 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use kore_control::{NodeKey, NodeKeys};
@@ -17,8 +16,8 @@ use tokio::net::TcpStream;
 
 use crate::session::TlsSession;
 use crate::{
-    CA_CERTIFICATE, Connector, Error, MaybeTlsStream, NODE_CERTIFICATE, NODE_KEY, NODE_NAME,
-    connector, parse_certificates, parse_roots, provider, read,
+    CA_CERTIFICATE, CertificateExpiry, Connector, Error, MaybeTlsStream, NODE_CERTIFICATE,
+    NODE_KEY, NODE_NAME, connector, parse_certificates, parse_roots, provider, read,
 };
 
 /// What a node needs for both sides of TLS. A reload applies to later handshakes only.
@@ -32,7 +31,7 @@ pub struct NodeCertificates {
 /// One consistent set of certificate files, and the TLS configurations made from it.
 struct Loaded {
     files: Files,
-    roots: Arc<RootCertStore>,
+    expiry: CertificateExpiry,
     chain: Vec<CertificateDer<'static>>,
     server: Arc<ServerConfig>,
     /// Like `server`, but it negotiates HTTP/2 by ALPN, which gRPC's clients require.
@@ -73,11 +72,9 @@ impl NodeCertificates {
         Ok(true)
     }
 
-    /// Fails if peers would refuse this node's certificate after `time` has passed.
-    pub fn check_valid_in(&self, time: Duration) -> Result<(), Error> {
-        let then =
-            UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + time);
-        self.loaded.load().verify(&self.dir, then)
+    /// The first expiry of this node's certificate, its intermediates and its authority.
+    pub fn expiry(&self) -> CertificateExpiry {
+        self.loaded.load().expiry
     }
 
     /// The key of this node's certificate, as of the last reload.
@@ -142,23 +139,33 @@ impl Loaded {
         let client = connector::builder(roots.clone()).with_client_auth_cert(chain.clone(), key);
         let client = connector::finish(client.map_err(|error| Error::new(&key_path, error))?);
 
-        let loaded = Self { files, roots, chain, server, grpc_server, client };
-        loaded.verify(dir, UnixTime::now()).and(Ok(loaded))
+        let unusable = |why: String| Error::new(&dir.join(NODE_CERTIFICATE), why);
+        verify(&chain, roots).map_err(|error| unusable(error.to_string()))?;
+        // Nodes ignore an authority's own dates, but OpenSSL's and Go's clients do not.
+        let authorities = parse_certificates(&files.authorities, &ca_path)?;
+        let signers = authorities.iter().filter(|&authority| {
+            let mut alone = RootCertStore::empty();
+            alone.add(authority.clone()).is_ok() && verify(&chain, Arc::new(alone)).is_ok()
+        });
+        let authority = signers.filter_map(CertificateExpiry::of).max();
+        let expiry = chain.iter().filter_map(CertificateExpiry::of).chain(authority).min();
+        let expiry = expiry.ok_or_else(|| unusable("its dates cannot be read".into()))?;
+        Ok(Self { files, expiry, chain, server, grpc_server, client })
     }
+}
 
-    /// Verifies this node's certificate as a peer would, both as a server's and as a client's.
-    fn verify(&self, dir: &Path, at: UnixTime) -> Result<(), Error> {
-        let verify = || -> Result<(), Box<dyn std::error::Error>> {
-            let (leaf, rest) = (&self.chain[0], &self.chain[1..]);
-            let name = ServerName::try_from(NODE_NAME)?;
-            WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider())
-                .build()?
-                .verify_server_cert(leaf, rest, &name, &[], at)?;
-            WebPkiClientVerifier::builder_with_provider(self.roots.clone(), provider())
-                .build()?
-                .verify_client_cert(leaf, rest, at)?;
-            Ok(())
-        };
-        verify().map_err(|error| Error::new(&dir.join(NODE_CERTIFICATE), error))
-    }
+/// Verifies a node's certificate as a peer would, both as a server's and as a client's.
+fn verify(
+    chain: &[CertificateDer<'static>],
+    roots: Arc<RootCertStore>,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let (leaf, rest, now) = (&chain[0], &chain[1..], UnixTime::now());
+    let name = ServerName::try_from(NODE_NAME)?;
+    WebPkiServerVerifier::builder_with_provider(roots.clone(), provider())
+        .build()?
+        .verify_server_cert(leaf, rest, &name, &[], now)?;
+    WebPkiClientVerifier::builder_with_provider(roots, provider())
+        .build()?
+        .verify_client_cert(leaf, rest, now)?;
+    Ok(())
 }

@@ -12,47 +12,55 @@ use rustls::{ClientConfig, ClientConnection, ConfigBuilder, RootCertStore};
 use tokio::net::TcpStream;
 
 use crate::session::TlsSession;
-use crate::{Error, MaybeTlsStream, NODE_NAME, parse_roots, provider, read};
+use crate::{Error, FollowedFile, MaybeTlsStream, NODE_NAME, parse_roots, provider};
 
 /// Opens connections to nodes. The default one uses no TLS.
 #[derive(Clone, Debug, Default)]
-pub struct Connector {
-    config: Option<Arc<ArcSwap<ClientConfig>>>,
-    /// A node checks that the server is a node whose key is not revoked. A client has no such list,
-    /// and checks the host name that it dialled.
-    node_keys: Option<Arc<ArcSwap<NodeKeys>>>,
+pub struct Connector(Option<Side>);
+
+#[derive(Clone, Debug)]
+enum Side {
+    /// A client has no list of revoked keys, and checks the host name that it dialled.
+    Client(Arc<FollowedFile<Arc<ClientConfig>>>),
+    /// A node checks that the server is a node whose key is not revoked.
+    Node(Arc<ArcSwap<ClientConfig>>, Arc<ArcSwap<NodeKeys>>),
 }
 
 impl Connector {
-    /// Returns a client's connector, which trusts the authorities in a PEM file.
+    /// Returns a client's connector, which trusts the authorities in a PEM file. It reads the file
+    /// again for each connection.
     pub fn trusting(path: impl AsRef<Path>) -> Result<Self, Error> {
-        let path = path.as_ref();
-        let config = builder(parse_roots(&read(path)?, path)?).with_no_client_auth();
-        Ok(Self { config: Some(Arc::new(ArcSwap::new(finish(config)))), node_keys: None })
+        let file = FollowedFile::open(path.as_ref(), |pem, path| {
+            Ok(finish(builder(parse_roots(pem, path)?).with_no_client_auth()))
+        })?;
+        Ok(Self(Some(Side::Client(Arc::new(file)))))
     }
 
     pub(crate) fn of_node(
         config: Arc<ArcSwap<ClientConfig>>,
         keys: Arc<ArcSwap<NodeKeys>>,
     ) -> Self {
-        Self { config: Some(config), node_keys: Some(keys) }
+        Self(Some(Side::Node(config, keys)))
     }
 
     pub fn is_tls(&self) -> bool {
-        self.config.is_some()
+        self.0.is_some()
     }
 
     /// Runs the TLS handshake, if TLS is on, over a socket that is connected to `address`, which is
     /// a `host:port`.
     pub async fn handshake(&self, socket: TcpStream, address: &str) -> io::Result<MaybeTlsStream> {
-        let Some(config) = &self.config else { return Ok(MaybeTlsStream::plain(socket)) };
+        let Some(side) = &self.0 else { return Ok(MaybeTlsStream::plain(socket)) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-        let name = if self.node_keys.is_some() { NODE_NAME } else { host.trim_matches(['[', ']']) };
+        let (config, name) = match side {
+            Side::Client(file) => (file.current(), host.trim_matches(['[', ']'])),
+            Side::Node(config, _) => (config.load_full(), NODE_NAME),
+        };
         let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
-        let connection = ClientConnection::new(config.load_full(), name);
+        let connection = ClientConnection::new(config, name);
         let session = TlsSession::new(connection.map_err(io::Error::other)?);
         let stream = MaybeTlsStream::handshake(socket, session).await?;
-        if let Some(keys) = &self.node_keys
+        if let Side::Node(_, keys) = side
             && stream.node_key().is_some_and(|key| keys.load().is_revoked(key))
         {
             return Err(io::Error::other("a removed node's certificate answers at that address"));

@@ -10,6 +10,8 @@ mod authority;
 mod certificates;
 mod connector;
 mod direct_writer;
+mod expiry;
+mod followed_file;
 mod session;
 mod stream;
 #[cfg(test)]
@@ -22,6 +24,8 @@ pub use authority::CertificateAuthority;
 pub use certificates::NodeCertificates;
 pub use connector::Connector;
 pub use direct_writer::DirectWriter;
+pub use expiry::CertificateExpiry;
+pub use followed_file::FollowedFile;
 use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;

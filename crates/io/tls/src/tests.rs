@@ -10,7 +10,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::{
-    CA_CERTIFICATE, CertificateAuthority, Connector, MaybeTlsStream, NODE_KEY, NodeCertificates,
+    CA_CERTIFICATE, CA_KEY, CertificateAuthority, Connector, MaybeTlsStream, NODE_KEY,
+    NodeCertificates,
 };
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -70,7 +71,7 @@ async fn a_reload_takes_a_sound_set_and_keeps_the_old_one_otherwise() {
     let (dir, authority, node) = cluster();
     let (own, client) = (dir.path().join("node"), client(dir.path()));
     assert!(!node.reload().unwrap());
-    assert!(node.check_valid_in(2 * DAY).is_err());
+    assert!(node.expiry().left() <= DAY);
     let old_key = std::fs::read(own.join(NODE_KEY)).unwrap();
     authority.issue_node(&own, &["renamed".into()], 3 * DAY).unwrap();
     let new_key = std::fs::read(own.join(NODE_KEY)).unwrap();
@@ -81,7 +82,37 @@ async fn a_reload_takes_a_sound_set_and_keeps_the_old_one_otherwise() {
     std::fs::write(own.join(NODE_KEY), new_key).unwrap();
     assert!(node.reload().unwrap());
     connect(&client, &node, "renamed:1").await.unwrap();
-    node.check_valid_in(2 * DAY).unwrap();
+    assert!(node.expiry().left() > 2 * DAY);
+}
+
+#[test]
+fn an_authority_that_expires_before_the_certificate_counts_as_its_expiry() {
+    let (dir, authority, node) = cluster();
+    let own = dir.path().join("node");
+    authority.issue_node(&own, &["a".into()], 100 * DAY).unwrap();
+    assert!(node.reload().unwrap() && !node.expiry().is_near());
+
+    let key = rcgen::KeyPair::from_pem(&std::fs::read_to_string(dir.path().join(CA_KEY)).unwrap());
+    let mut same = crate::authority::params("Kore cluster authority", Vec::new(), DAY).unwrap();
+    same.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    let ending = same.self_signed(&key.unwrap()).unwrap().pem();
+    // Another authority that lasts, as while one is being replaced, does not hide that.
+    let other = std::fs::read_to_string(cluster().0.path().join(CA_CERTIFICATE)).unwrap();
+    std::fs::write(own.join(CA_CERTIFICATE), ending + &other).unwrap();
+    assert!(node.reload().unwrap());
+    assert!(node.expiry().left() <= DAY && node.expiry().is_near());
+}
+
+#[tokio::test]
+async fn a_client_follows_its_file_of_authorities_and_outlasts_an_empty_one() {
+    let ((dir, _, old), (new_dir, _, new)) = (cluster(), cluster());
+    let (client, file) = (client(dir.path()), dir.path().join(CA_CERTIFICATE));
+    assert!(connect(&client, &new, "127.0.0.1:1").await.is_err());
+    std::fs::write(&file, "").unwrap();
+    connect(&client, &old, "127.0.0.1:1").await.unwrap();
+    std::fs::copy(new_dir.path().join(CA_CERTIFICATE), file).unwrap();
+    connect(&client, &new, "127.0.0.1:1").await.unwrap();
+    assert!(connect(&client, &old, "127.0.0.1:1").await.is_err());
 }
 
 #[tokio::test]

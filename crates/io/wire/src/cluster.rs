@@ -82,6 +82,8 @@ pub struct NodeStatus {
     /// The version of its map, or 0 while a power cut could still take that map from it.
     #[serde(skip)]
     pub synced_map_version: u64,
+    /// When the node's certificate or its authority's expires, if that is near.
+    pub certificate_expires: Option<kore_model::Timestamp>,
     /// `None` if the node was started without `--tier`.
     pub tier: Option<crate::TierStatus>,
     /// The tables and streams that each take a tenth or more of the data directory, largest first.
@@ -461,6 +463,7 @@ impl From<NodeStatus> for pb::NodeStatus {
             disk_is_full: status.disk_is_full,
             is_stopping: status.is_stopping,
             silent_peers: node_numbers(&status.silent_peers),
+            certificate_expires_ms: status.certificate_expires.map(|it| it.0),
             largest: crate::sizes::encode(status.largest),
             uncounted_streams: status.uncounted_streams.iter().map(|it| it.0).collect(),
             full_streams: status.full_streams.iter().map(|it| it.0).collect(),
@@ -489,6 +492,7 @@ impl From<pb::NodeStatus> for NodeStatus {
             disk_is_full: status.disk_is_full,
             is_stopping: status.is_stopping,
             silent_peers: nodes(status.silent_peers),
+            certificate_expires: status.certificate_expires_ms.map(kore_model::Timestamp),
             largest: crate::sizes::decode(status.largest),
             uncounted_streams: status.uncounted_streams.into_iter().map(StreamId).collect(),
             full_streams: status.full_streams.into_iter().map(StreamId).collect(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hyper_util::rt::TokioIo;
-use kore_control::User;
+use kore_control::{Token, User};
 use kore_model::group::GroupResult;
 use kore_model::{Invalid, Name, NotAttempted, Response, Scan};
 use kore_tls::MaybeTlsStream;
@@ -24,7 +24,7 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
 
-use super::{ConnectTarget, connect, maps};
+use super::{ClientCredentials, ConnectTarget, connect, maps};
 use crate::Error;
 
 /// A gRPC client whose methods translate their requests and responses.
@@ -39,12 +39,14 @@ pub type Grpc = KoreClient<InterceptedService<Channel, Bearer>>;
 
 /// Adds the token, if there is one, to each request.
 #[derive(Clone, Debug)]
-pub struct Bearer(Option<AsciiMetadataValue>);
+pub struct Bearer(Arc<ClientCredentials>);
 
 impl Interceptor for Bearer {
     fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, Status> {
-        if let Some(value) = &self.0 {
-            request.metadata_mut().insert("authorization", value.clone());
+        let header = |token: Token| format!("Bearer {}", token.expose()).parse().ok();
+        if let Some::<AsciiMetadataValue>(mut value) = self.0.token().and_then(header) {
+            value.set_sensitive(true);
+            request.metadata_mut().insert("authorization", value);
         }
         Ok(request)
     }
@@ -52,12 +54,7 @@ impl Interceptor for Bearer {
 
 impl ConnectTarget {
     pub fn grpc(&self, channel: Channel) -> Grpc {
-        let token = self.credentials.token();
-        let value = token.and_then(|token| format!("Bearer {}", token.expose()).parse().ok());
-        let bearer = Bearer(value.map(|mut value: AsciiMetadataValue| {
-            value.set_sensitive(true);
-            value
-        }));
+        let bearer = Bearer(self.credentials.clone());
         KoreClient::with_interceptor(channel, bearer).max_decoding_message_size(MESSAGE_BYTES_MAX)
     }
 }
@@ -206,7 +203,7 @@ impl GrpcClient {
 }
 
 /// The error names the root cause, because the errors that wrap it say little.
-fn unreachable(address: &str, error: &(dyn std::error::Error + 'static)) -> Error {
+pub fn unreachable(address: &str, error: &(dyn std::error::Error + 'static)) -> Error {
     let cause = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
     Error::Unreachable { address: address.into(), why: cause.to_string() }
 }

@@ -1,6 +1,7 @@
 //! Connections to nodes. Nothing outside this module knows about gRPC or frames.
 
 mod connection;
+mod dialling;
 mod link;
 mod maps;
 mod pushes;
@@ -8,7 +9,9 @@ mod readers;
 mod responses;
 mod send_queue;
 
-pub use connection::{Grpc, GrpcClient};
+pub use connection::{Grpc, GrpcClient, unreachable};
+pub use dialling::Resolved;
+pub(crate) use dialling::first_success;
 pub use link::{Link, LinkOwner, LinkReport};
 pub use pushes::PushReader;
 
@@ -19,10 +22,9 @@ use std::{fmt, io};
 use futures::future::BoxFuture;
 use kore_control::{ClusterMap, Token};
 use kore_model::{NodeId, NotAttempted};
-use kore_tls::{Connector, MaybeTlsStream};
+use kore_tls::{Connector, FollowedFile, MaybeTlsStream};
 use kore_wire::{Destination, login};
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -36,6 +38,8 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug)]
 pub struct ConnectTarget {
     address: String,
+    /// Set for one address of a seed. Otherwise each connection looks the name up.
+    resolved: Option<Resolved>,
     /// `None` if whichever node is at the address will do.
     destination: Option<Destination>,
     credentials: Arc<ClientCredentials>,
@@ -45,8 +49,15 @@ pub struct ConnectTarget {
 #[derive(Clone, Debug, Default)]
 pub struct ClientCredentials {
     pub connector: Connector,
-    pub token: Option<Token>,
+    pub token: Option<TokenSource>,
     pub detour: Option<Arc<dyn Detour>>,
+}
+
+/// Where a client's token comes from.
+#[derive(Clone, Debug)]
+pub enum TokenSource {
+    Fixed(Token),
+    File(Arc<FollowedFile<Token>>),
 }
 
 /// A connection that is being opened, up to the end of its TLS handshake.
@@ -66,20 +77,32 @@ impl fmt::Debug for dyn Detour {
 
 impl ClientCredentials {
     /// A token is never sent in the clear.
-    fn token(&self) -> Option<&Token> {
-        self.token.as_ref().filter(|_| self.connector.is_tls())
+    pub fn token(&self) -> Option<Token> {
+        Some(match self.token.as_ref().filter(|_| self.connector.is_tls())? {
+            TokenSource::Fixed(token) => token.clone(),
+            TokenSource::File(file) => file.current(),
+        })
     }
 }
 
 impl ConnectTarget {
     pub fn any(address: &str, credentials: Arc<ClientCredentials>) -> Self {
-        Self { address: address.into(), destination: None, credentials }
+        Self { address: address.into(), resolved: None, destination: None, credentials }
+    }
+
+    pub fn at(self, resolved: Resolved) -> Self {
+        Self { resolved: Some(resolved), ..self }
     }
 
     /// If the map does not have the node, the target has no address and is unreachable.
     pub fn member(map: &ClusterMap, node: NodeId, credentials: Arc<ClientCredentials>) -> Self {
         let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
-        Self { address, destination: Some(Destination { cluster: map.cluster, node }), credentials }
+        Self {
+            address,
+            resolved: None,
+            destination: Some(Destination { cluster: map.cluster, node }),
+            credentials,
+        }
     }
 }
 
@@ -97,8 +120,11 @@ async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsS
 }
 
 async fn connect_directly(target: ConnectTarget) -> io::Result<MaybeTlsStream> {
-    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
-    socket.set_nodelay(true)?;
+    let resolved = match target.resolved {
+        Some(resolved) => resolved,
+        None => Resolved::of(&target.address).await?,
+    };
+    let socket = resolved.connect(CONNECT_TIMEOUT).await?;
     timeout(LOGIN_TIMEOUT, target.credentials.connector.handshake(socket, &target.address)).await?
 }
 
@@ -112,7 +138,8 @@ async fn log_in(
         return connect(target, opening).await.map(Ok);
     }
     let mut socket = connect(target, &[]).await?;
-    let logging_in = login::log_in(&mut socket, target.credentials.token());
+    let token = target.credentials.token();
+    let logging_in = login::log_in(&mut socket, token.as_ref());
     if let Err(reason) = timeout(LOGIN_TIMEOUT, logging_in).await?? {
         return Ok(Err(reason));
     }

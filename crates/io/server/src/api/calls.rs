@@ -55,7 +55,10 @@ impl Api {
         let Call { correlation_id, options, mut request } = call;
         let mut generated_id = None;
         let response = async {
-            self.node.auth.authorize_request(principal, &request)?;
+            self.node
+                .auth
+                .authorize_request(principal, &request)
+                .map_err(|it| principal.refusal(it))?;
             self.admit_within_share(&request, options)?;
             self.node.auth.charge_request(principal, &request, permit.cost.request_bytes())?;
             limits::check_undated(&request)?;
@@ -252,7 +255,10 @@ impl Api {
                 .await;
         }
         let request = call.request.clone().into();
-        self.node.auth.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
+        self.node
+            .auth
+            .authorize_group(principal, &group, &request)
+            .map_err(|it| principal.refusal(it))?;
         self.call_coordinator(principal, call, from).await
     }
 

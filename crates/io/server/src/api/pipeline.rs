@@ -175,7 +175,10 @@ impl Api {
             && !matches!(&call.request, Request::Batch(it) if it.checks_offsets)
             && !principal.may_reroute(&call.request)
         {
-            self.node.auth.authorize_request(principal, &call.request)?;
+            self.node
+                .auth
+                .authorize_request(principal, &call.request)
+                .map_err(|it| principal.refusal(it))?;
             let map = self.node.view.borrow_map();
             self.node.shares.admit(now, &map.catalog, &call.request, &mut call.options.ticket)?;
             self.node.auth.charge_request(principal, &call.request, cost.request_bytes())?;

@@ -36,7 +36,7 @@ impl Api {
         // Two shards report a partition while it migrates from one to the other.
         replicas.dedup_by_key(|replica| replica.group);
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-        let gauges = self.gauges.read();
+        let (gauges, expiry) = (self.gauges.read(), node.security.certificate_expiry());
         NodeStatus {
             node: node.id,
             replicas,
@@ -56,6 +56,7 @@ impl Api {
             synced_map_version,
             tier: self.fanout.tier.as_ref().map(|tier| tier.status()),
             largest,
+            certificate_expires: expiry.filter(|it| it.is_near()).map(|it| it.at.into()),
             uncounted_streams: self.uncounted_streams(),
             full_streams: self.gauges.full_streams.lock().iter().copied().collect(),
         }

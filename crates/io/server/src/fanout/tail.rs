@@ -43,8 +43,9 @@ impl Fanout {
         let TailRequest { stream: name, stream_id, from, role, .. } = subscription;
         let direct = role != TailRole::Any;
         let allowed = self.node.auth.authorize(principal, Permission::stream(Right::Read, &name));
-        let charged =
-            allowed.map_err(Into::into).and_then(|()| self.node.auth.charge(principal, 0));
+        let charged = allowed
+            .map_err(|it| principal.refusal(it))
+            .and_then(|()| self.node.auth.charge(principal, 0));
         // Each tail counts as a connection. Over gRPC, one connection could otherwise take a
         // quarter of the node's subscriptions.
         if let Err(why) = charged.and_then(|()| self.node.auth.count_stream(principal)) {
@@ -227,7 +228,10 @@ fn while_allowed(
 ) -> Pushes {
     let check = move |push| {
         let allowed = node.auth.authorize(&principal, Permission::stream(Right::Read, &stream));
-        match allowed.map_err(Into::into).and_then(|()| node.auth.check_in_touch(&principal)) {
+        match allowed
+            .map_err(|it| principal.refusal(it))
+            .and_then(|()| node.auth.check_in_touch(&principal))
+        {
             Ok(()) => Ok(push),
             Err(why) => Err(stop_all(&from, why)),
         }

@@ -8,6 +8,7 @@
 use std::io;
 use std::time::Duration;
 
+use kore_client::Resolved;
 use kore_control::{ClusterId, ClusterVersion, DiskId, GroupId, MetadataProposal};
 use kore_model::{LogIndex, NodeId, Term};
 use kore_node::{Epoch, StampEcho};
@@ -15,7 +16,6 @@ use kore_tls::{Connector, MaybeTlsStream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
@@ -170,8 +170,11 @@ pub async fn dial_with(
     address: &str,
     hello: &Hello,
 ) -> io::Result<(MaybeTlsStream, HelloResponse)> {
+    // A silent name server makes a first look-up take longer than the handshake may.
+    let resolved = Resolved::of(address).await?;
     let handshake = async {
-        let mut socket = open(connector, address).await?;
+        let socket = resolved.connect(HANDSHAKE_TIMEOUT).await?;
+        let mut socket = connector.handshake(socket, address).await?;
         // Closing the socket resets it, until the caller decides otherwise.
         super::reset_on_close(&socket, true)?;
         send(&mut socket, hello).await?;
@@ -183,8 +186,7 @@ pub async fn dial_with(
 
 /// Connects, and completes TLS.
 pub async fn open(connector: &Connector, address: &str) -> io::Result<MaybeTlsStream> {
-    let socket = connect(address).await?;
-    socket.set_nodelay(true)?;
+    let socket = Resolved::of(address).await?.connect(HANDSHAKE_TIMEOUT).await?;
     connector.handshake(socket, address).await
 }
 
@@ -215,20 +217,6 @@ pub async fn read_hello(socket: &mut MaybeTlsStream) -> io::Result<Hello> {
 
 pub async fn respond(socket: &mut MaybeTlsStream, response: &HelloResponse) -> io::Result<()> {
     timeout(HANDSHAKE_TIMEOUT, send(socket, response)).await?
-}
-
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut failure: Option<io::Error> = None;
-    for candidate in lookup_host(address).await? {
-        match TcpStream::connect(candidate).await {
-            Ok(socket) => return Ok(socket),
-            Err(error) => {
-                let telling = failure.filter(|e| e.kind() != io::ErrorKind::ConnectionRefused);
-                failure = telling.or(Some(error));
-            }
-        }
-    }
-    Err(failure.unwrap_or_else(|| io::ErrorKind::NotFound.into()))
 }
 
 async fn send(socket: &mut MaybeTlsStream, message: &impl Serialize) -> io::Result<()> {

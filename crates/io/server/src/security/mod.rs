@@ -35,7 +35,7 @@ use kore_client::{Client, ClientBuilder};
 use kore_control::{ClusterVersion, NodeKey, NodeKeys, ROOT_HASH_FILE, TokenHash};
 use kore_model::Name;
 use kore_storage::{Disk, identity};
-use kore_tls::{Connector, MaybeTlsStream, NodeCertificates};
+use kore_tls::{CertificateExpiry, Connector, MaybeTlsStream, NodeCertificates};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -56,7 +56,6 @@ use crate::os::sockets::DescriptorLimit;
 /// The time allowed for the TLS handshake and the login together.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
-const WARN_BEFORE_EXPIRY: Duration = Duration::from_secs(30 * 24 * 3600);
 const WARN_PERIOD: Duration = Duration::from_secs(3600);
 
 /// The flags that concern security.
@@ -136,6 +135,10 @@ impl Security {
 
     pub fn node_key(&self) -> Option<NodeKey> {
         self.secured.as_ref().map(|it| it.certificates.key())
+    }
+
+    pub fn certificate_expiry(&self) -> Option<CertificateExpiry> {
+        self.secured.as_ref().map(|it| it.certificates.expiry())
     }
 
     /// Makes this node refuse the servers that have these revoked keys, until it has its map.
@@ -276,9 +279,9 @@ impl Security {
                     .as_ref()
                     .is_some_and(|(it, at)| it == why && at.elapsed() < WARN_PERIOD)
             };
-            let expiry = || {
-                let valid = secured.certificates.check_valid_in(WARN_BEFORE_EXPIRY);
-                valid.map_err(|_| "this node's certificate has less than 30 days left".to_owned())
+            let expiry = || match secured.certificates.expiry().is_near() {
+                true => Err("this node's certificate, or its authority's, expires soon".to_owned()),
+                false => Ok(()),
             };
             if let Err(why) = root.and(certificates).and_then(|_| expiry())
                 && !warned(&why)

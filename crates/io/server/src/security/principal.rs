@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use kore_budget::FairPermit;
 use kore_control::{NodeKey, ROOT, TokenHash};
-use kore_model::Name;
+use kore_model::{Invalid, Name, NotAttempted};
 use serde::Serialize;
 
 use super::quota::{ConnectionPermit, QuotaUsage};
@@ -45,6 +45,17 @@ pub(super) enum CallerIdentity {
 }
 
 impl Principal {
+    /// The refusal of a call. A framed connection whose token has been revoked is about to be closed.
+    /// Its client may have a new token, so it is told to retry, and the next login has the last word.
+    pub fn refusal(&self, why: Invalid) -> NotAttempted {
+        match (why, self.0.as_deref()) {
+            (Invalid::Unauthenticated, Some(Login { protocol: Protocol::Framed, .. })) => {
+                NotAttempted::Unavailable { partition: None }
+            }
+            (why, _) => why.into(),
+        }
+    }
+
     /// Passes every check. It stands for any caller of a node without security, and for this node
     /// itself when it runs a request that is its own or that it has already checked.
     pub const UNCHECKED: Self = Self(None);

@@ -337,7 +337,7 @@ class StreamInfo(_message.Message):
     def __init__(self, name: _Optional[str] = ..., id: _Optional[int] = ..., first: _Optional[int] = ..., partitions: _Optional[int] = ..., retention: _Optional[_Union[Retention, _Mapping]] = ..., revision: _Optional[int] = ..., configs: _Optional[_Union[TopicConfigs, _Mapping]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "replicas", "cpu_us", "peak_rss_bytes", "memory", "disk", "transferred_bytes", "transfers_finished", "transfers_restarted", "disk_is_hung", "disk_is_full", "is_stopping", "silent_peers", "slowness", "synced_map_version", "clocks", "tier", "largest", "full_streams", "uncounted_streams")
+    __slots__ = ("node", "replicas", "cpu_us", "peak_rss_bytes", "memory", "disk", "transferred_bytes", "transfers_finished", "transfers_restarted", "disk_is_hung", "disk_is_full", "is_stopping", "silent_peers", "slowness", "synced_map_version", "clocks", "certificate_expires_ms", "tier", "largest", "full_streams", "uncounted_streams")
     NODE_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     CPU_US_FIELD_NUMBER: _ClassVar[int]
@@ -354,6 +354,7 @@ class NodeStatus(_message.Message):
     SLOWNESS_FIELD_NUMBER: _ClassVar[int]
     SYNCED_MAP_VERSION_FIELD_NUMBER: _ClassVar[int]
     CLOCKS_FIELD_NUMBER: _ClassVar[int]
+    CERTIFICATE_EXPIRES_MS_FIELD_NUMBER: _ClassVar[int]
     TIER_FIELD_NUMBER: _ClassVar[int]
     LARGEST_FIELD_NUMBER: _ClassVar[int]
     FULL_STREAMS_FIELD_NUMBER: _ClassVar[int]
@@ -374,11 +375,12 @@ class NodeStatus(_message.Message):
     slowness: Slowness
     synced_map_version: int
     clocks: ClockStatus
+    certificate_expires_ms: int
     tier: TierStatus
     largest: _containers.RepeatedCompositeFieldContainer[CollectionSize]
     full_streams: _containers.RepeatedScalarFieldContainer[int]
     uncounted_streams: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, node: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., cpu_us: _Optional[int] = ..., peak_rss_bytes: _Optional[int] = ..., memory: _Optional[_Union[ResourceUsage, _Mapping]] = ..., disk: _Optional[_Union[ResourceUsage, _Mapping]] = ..., transferred_bytes: _Optional[int] = ..., transfers_finished: _Optional[int] = ..., transfers_restarted: _Optional[int] = ..., disk_is_hung: bool = ..., disk_is_full: bool = ..., is_stopping: bool = ..., silent_peers: _Optional[_Iterable[int]] = ..., slowness: _Optional[_Union[Slowness, _Mapping]] = ..., synced_map_version: _Optional[int] = ..., clocks: _Optional[_Union[ClockStatus, _Mapping]] = ..., tier: _Optional[_Union[TierStatus, _Mapping]] = ..., largest: _Optional[_Iterable[_Union[CollectionSize, _Mapping]]] = ..., full_streams: _Optional[_Iterable[int]] = ..., uncounted_streams: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, node: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., cpu_us: _Optional[int] = ..., peak_rss_bytes: _Optional[int] = ..., memory: _Optional[_Union[ResourceUsage, _Mapping]] = ..., disk: _Optional[_Union[ResourceUsage, _Mapping]] = ..., transferred_bytes: _Optional[int] = ..., transfers_finished: _Optional[int] = ..., transfers_restarted: _Optional[int] = ..., disk_is_hung: bool = ..., disk_is_full: bool = ..., is_stopping: bool = ..., silent_peers: _Optional[_Iterable[int]] = ..., slowness: _Optional[_Union[Slowness, _Mapping]] = ..., synced_map_version: _Optional[int] = ..., clocks: _Optional[_Union[ClockStatus, _Mapping]] = ..., certificate_expires_ms: _Optional[int] = ..., tier: _Optional[_Union[TierStatus, _Mapping]] = ..., largest: _Optional[_Iterable[_Union[CollectionSize, _Mapping]]] = ..., full_streams: _Optional[_Iterable[int]] = ..., uncounted_streams: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class NodeSizes(_message.Message):
     __slots__ = ("held", "led", "led_raft_groups")

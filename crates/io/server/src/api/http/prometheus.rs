@@ -48,6 +48,7 @@ pub async fn scrape(gateway: GatewayState) -> impl IntoResponse {
             sizes(&mut out, api, &api.held_sizes(&workers));
         }
         cluster(&mut out, api);
+        certificate(&mut out, api.node.security.certificate_expiry());
         if let Ok(status) = &status {
             replicas(&mut out, status);
             tier(&mut out, &status.tier.clone().unwrap_or_default());
@@ -273,6 +274,18 @@ fn tier(out: &mut Exposition, tier: &TierStatus) {
     out.counter("kore_tier_transferred_bytes_total", "Bytes uploaded, and served from the tier.")
         .labelled(&[("direction", "in")], tier.read_bytes)
         .labelled(&[("direction", "out")], tier.uploaded_bytes);
+}
+
+/// A node without certificates has no samples.
+fn certificate(out: &mut Exposition, expiry: Option<kore_tls::CertificateExpiry>) {
+    out.gauge("kore_certificate_left_seconds", "Until the certificate or its authority expires.");
+    if let Some(expiry) = expiry {
+        out.value(expiry.left().as_secs());
+    }
+    out.gauge("kore_certificate_warning_seconds", "With less left than this, the expiry is near.");
+    if let Some(expiry) = expiry {
+        out.value(expiry.warning.as_secs());
+    }
 }
 
 fn problems(out: &mut Exposition, api: &Api, status: &NodeStatus) {

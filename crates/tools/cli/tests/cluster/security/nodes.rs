@@ -164,7 +164,9 @@ async fn the_authority_and_roots_token_are_replaced_under_load_and_nodes_fail_me
     }
     load.audit(&kore).await;
 
-    let old_root = kore.client.clone();
+    let old_token = fs::read_to_string(kore.nodes.root_token_file()).unwrap();
+    let root = root.token(old_token.trim());
+    let old_root = root.clone().connect(&addresses).await.unwrap();
     certs("rotate-root .", &kore.nodes.certs_dir());
     for address in &addresses {
         until("the old token is refused", async || root.clone().connect([address]).await.is_err())
@@ -176,6 +178,27 @@ async fn the_authority_and_roots_token_are_replaced_under_load_and_nodes_fail_me
     })
     .await;
     kore.stranger().await.get(key("k")).await.unwrap();
+    // This one was given the token's file.
+    kore.client.get(key("k")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_near_expiry_shows_in_the_status_and_the_metrics_until_the_renewal() {
+    let options = Options { secure: true, reserves_http: true, ..Kore::options(1) };
+    let kore = Kore::start_with(options).await;
+    let token = fs::read_to_string(kore.nodes.root_token_file()).unwrap();
+    let http = kore.http(0).with("authorization", &format!("Bearer {}", token.trim()));
+    let authority = kore_tls::CertificateAuthority::open(&kore.nodes.certs_dir()).unwrap();
+    for (days, is_near) in [(29, true), (31, false)] {
+        let (dir, life) = (kore.nodes.node_certs_dir(0), Duration::from_secs(days * 24 * 3600));
+        let host = kore.nodes.address(0).split(':').next().unwrap();
+        authority.issue_node(&dir, &[host.into(), "127.0.0.1".into()], life).unwrap();
+        let left = async || http.metric("kore_certificate_left_seconds").await;
+        until("it has reloaded", async || (left().await - life.as_secs_f64()).abs() < 3600.0).await;
+        assert_eq!(left().await < http.metric("kore_certificate_warning_seconds").await, is_near);
+        let status = kore.run("cluster status --wait 30s").text().to_owned();
+        assert_eq!(status.contains("certificate, or its authority's, expires at 2"), is_near);
+    }
 }
 
 #[test]
