@@ -8,14 +8,10 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"example.com/kore/sdk/go/korepb"
 	"google.golang.org/protobuf/proto"
 )
-
-// nextSeedDelay is how long to wait for one seed before trying the next as well.
-const nextSeedDelay = 250 * time.Millisecond
 
 // Client is a connection to a cluster. It is safe for concurrent use, and one is enough for a
 // process: concurrent calls share its connections, which it opens when it first needs them.
@@ -32,12 +28,12 @@ type Client struct {
 // Connect gets the cluster's map from any one of the servers. It fails once all of them have failed.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
-	config.Token = strings.TrimSpace(config.Token)
 	if len(config.Servers) == 0 {
 		config.Servers = []string{defaultServer}
 	}
-	if config.Token != "" && config.TLS == nil {
-		return nil, errors.New("kore: a token is never sent without TLS, so set Config.TLS or KORE_CA")
+	var err error
+	if config.credentials, err = config.loadCredentials(); err != nil {
+		return nil, err
 	}
 	description, err := describeAnySeed(ctx, &config)
 	if err != nil {
@@ -46,6 +42,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	lifetime, cancel := context.WithCancel(context.Background())
 	c := &Client{config: config, cancel: cancel}
 	c.router = newRouter(lifetime, &c.config, description)
+	resolveAll(ctx, c.router.clusterMap.Load().addresses)
 	go c.router.runMonitor()
 	return c, nil
 }
@@ -211,46 +208,35 @@ func (c *Client) ask(ctx context.Context, route func(*clusterMap) (group, *NotAt
 }
 
 func describeAnySeed(ctx context.Context, config *Config) (*korepb.ClusterDescription, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type reply struct {
-		description *korepb.ClusterDescription
-		err         error
-	}
-	replies, untried := make(chan reply, len(config.Servers)), rand.Perm(len(config.Servers))
-	var failures []error
-	for len(failures) < len(config.Servers) {
-		if len(untried) > 0 {
-			go func(address string) {
-				description, err := describeSeed(ctx, config, address)
-				if err != nil {
-					err = fmt.Errorf("%s: %w", address, err)
-				}
-				replies <- reply{description, err}
-			}(strings.TrimSpace(config.Servers[untried[0]]))
-			untried = untried[1:]
+	description, cause := firstSuccess(ctx, config.Servers, func(ctx context.Context, address string) (*korepb.ClusterDescription, error) {
+		address = strings.TrimSpace(address)
+		ips, err := resolve(ctx, address)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", address, err)
 		}
-		select {
-		case reply := <-replies:
-			if reply.err == nil {
-				return reply.description, nil
-			}
-			failures = append(failures, reply.err)
-		case <-time.After(nextSeedDelay):
+		// Each address may be another node, so each counts as a seed.
+		description, err := firstSuccess(ctx, ips, func(ctx context.Context, ip string) (*korepb.ClusterDescription, error) {
+			return describeSeed(ctx, config, address, ip)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", address, err)
 		}
+		return description, nil
+	})
+	if cause == nil {
+		return description, nil
 	}
-	cause := errors.Join(failures...)
 	if errors.Is(cause, Unauthenticated) {
 		return nil, invalid(Unauthenticated, "the token is missing, wrong or revoked")
 	}
 	return nil, &NotAttemptedError{Reason: Unavailable, Detail: "no server responded", Cause: cause}
 }
 
-func describeSeed(ctx context.Context, config *Config, address string) (*korepb.ClusterDescription, error) {
+func describeSeed(ctx context.Context, config *Config, address, ip string) (*korepb.ClusterDescription, error) {
 	ctx, cancel := context.WithTimeout(ctx, config.Timeout)
 	defer cancel()
 	opening, _ := appendFrame([]byte(pipelineOpening), describeCall(0))
-	socket, err := config.dial(ctx, address, nil, opening)
+	socket, err := config.dialAt(ctx, address, []string{ip}, nil, opening)
 	if err != nil {
 		return nil, err
 	}
@@ -258,7 +244,7 @@ func describeSeed(ctx context.Context, config *Config, address string) (*korepb.
 	for {
 		var response korepb.CallResponse
 		if err := readMessage(socket, &response); err != nil {
-			if ctx.Err() == nil && config.TLS == nil {
+			if ctx.Err() == nil && config.credentials.tls == nil {
 				return nil, fmt.Errorf("%w; a secured cluster needs TLS", err)
 			}
 			return nil, cmp.Or(ctx.Err(), err)

@@ -2,11 +2,7 @@ package kore
 
 import (
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
-	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"time"
 )
@@ -21,52 +17,48 @@ type Config struct {
 	// Servers are the host:port addresses of some of the cluster's nodes. The client learns of the
 	// others. The default is 127.0.0.1:7420.
 	Servers []string
-	// TLS is needed for a secured cluster. See [TrustFile].
+	// CAFile names a PEM file of certificate authorities, such as a secured cluster's ca.crt. Each new
+	// connection reads it again, so it can be replaced while the client runs.
+	CAFile string
+	// TLS has any other settings of TLS. If it has RootCAs, they take the place of CAFile.
 	TLS *tls.Config
-	// Token is the token to log in with. It needs TLS.
+	// TokenFile names the file of the token to log in with, which needs TLS. It is read like CAFile.
+	TokenFile string
+	// Token is a fixed token, which takes the place of TokenFile.
 	Token string
 	// Timeout bounds each call, with its retries. A context's earlier deadline also counts. The
 	// default is 5 seconds.
 	Timeout time.Duration
-}
 
-// tokenForm finds a token in the wrong place, so that no error repeats it.
-var tokenForm = regexp.MustCompile(`^\s*kore_\S+_[0-9a-f]{64}\s*$`)
+	credentials credentials
+}
 
 // ConfigFromEnv reads the same variables as the kore command: KORE_SERVERS, KORE_CA, and KORE_TOKEN
 // or KORE_TOKEN_FILE. Any of them may be unset.
 func ConfigFromEnv() (Config, error) {
-	config := Config{Token: os.Getenv("KORE_TOKEN")}
+	config := Config{Token: os.Getenv("KORE_TOKEN"), TokenFile: os.Getenv("KORE_TOKEN_FILE"), CAFile: os.Getenv("KORE_CA")}
 	if servers := os.Getenv("KORE_SERVERS"); servers != "" {
 		config.Servers = strings.Split(servers, ",")
 	}
-	if path := os.Getenv("KORE_TOKEN_FILE"); path != "" && config.Token == "" {
-		if tokenForm.MatchString(path) {
-			return Config{}, errors.New("kore: KORE_TOKEN_FILE holds a token, and not the name of a file")
+	if config.TokenFile != "" && config.Token == "" {
+		if _, err := follow(config.TokenFile, parseToken); err != nil {
+			return Config{}, err
 		}
-		token, err := os.ReadFile(path)
-		if err != nil {
-			return Config{}, fmt.Errorf("kore: read KORE_TOKEN_FILE: %w", err)
-		}
-		config.Token = string(token)
 	}
-	var err error
-	if path := os.Getenv("KORE_CA"); path != "" {
-		config.TLS, err = TrustFile(path)
+	if config.CAFile == "" {
+		return config, nil
 	}
+	config.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
+	_, err := follow(config.CAFile, parseRoots)
 	return config, err
 }
 
-// TrustFile returns TLS settings that trust only the certificate authorities in a PEM file, such as
-// the cluster's ca.crt.
+// TrustFile returns TLS settings that trust only the certificate authorities that a PEM file has now.
+// [Config.CAFile] follows the file.
 func TrustFile(path string) (*tls.Config, error) {
-	pem, err := os.ReadFile(path)
+	roots, err := follow(path, parseRoots)
 	if err != nil {
-		return nil, fmt.Errorf("kore: read the certificate authorities: %w", err)
+		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("kore: %s has no certificate", path)
-	}
-	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, nil
+	return &tls.Config{RootCAs: roots(), MinVersion: tls.VersionTLS13}, nil
 }

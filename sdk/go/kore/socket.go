@@ -25,8 +25,6 @@ const (
 	// tokenBytesMax is several times the length of any token.
 	tokenBytesMax = 1 << 10
 
-	// connectTimeout is long enough for one lost SYN.
-	connectTimeout = 1500 * time.Millisecond
 	// loginTimeout covers TLS and the login. A node is slow at both when all its clients connect.
 	loginTimeout = 10 * time.Second
 )
@@ -34,8 +32,16 @@ const (
 // dial opens a connection and logs in. The destination is nil for a seed, where any node will do. A
 // refused login is a *NotAttemptedError. The opening is sent last.
 func (c *Config) dial(ctx context.Context, address string, destination, opening []byte) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
-	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	ips, err := resolve(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return c.dialAt(ctx, address, ips, destination, opening)
+}
+
+// dialAt is like dial, for a host whose IP addresses are known.
+func (c *Config) dialAt(ctx context.Context, address string, ips []string, destination, opening []byte) (net.Conn, error) {
+	tcp, err := connectAny(ctx, address, ips)
 	if err != nil {
 		return nil, err
 	}
@@ -54,17 +60,17 @@ func (c *Config) dial(ctx context.Context, address string, destination, opening 
 }
 
 func (c *Config) open(tcp net.Conn, address string, destination, opening []byte) (net.Conn, error) {
-	if c.TLS == nil {
+	if c.credentials.tls == nil {
 		_, err := tcp.Write(append(destination, opening...))
 		return tcp, err
 	}
-	settings := c.TLS.Clone()
+	settings := c.credentials.tls()
 	settings.NextProtos, settings.DynamicRecordSizingDisabled = nil, true
 	if settings.ServerName == "" {
 		settings.ServerName, _, _ = net.SplitHostPort(address)
 	}
 	socket := tlsSocket{tls.Client(tcp, settings)}
-	if _, err := socket.Write(appendLogin(destination, c.Token)); err != nil {
+	if _, err := socket.Write(appendLogin(destination, c.credentials.token())); err != nil {
 		return nil, err
 	}
 	var response korepb.CallResponse

@@ -9,6 +9,7 @@ import {
   withDefaults,
 } from "./config.js";
 import { Consumer } from "./consumer.js";
+import { resolveHost } from "./dialling.js";
 import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
 import * as pb from "./messages.js";
 import { Monitor } from "./monitor.js";
@@ -71,7 +72,10 @@ export class Client {
   /** Gets the cluster's map from any one of the servers. */
   static async connect(given: Partial<Config> = {}): Promise<Client> {
     const config = withDefaults(given);
-    return new Client(new Router(config, await describeAny(config)));
+    const router = new Router(config, await describeAny(config));
+    // A name's first look-up can take longer than a call may.
+    await Promise.allSettled([...router.map.addresses.values()].map((it) => resolveHost(it)));
+    return new Client(router);
   }
 
   /** Ends the client's connections, tails and calls. Leave any consumer groups first. */

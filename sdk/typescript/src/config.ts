@@ -1,6 +1,7 @@
 /** The settings of a client, of a group's member, and of a processor. */
 
 import { readFileSync } from "node:fs";
+import { resolve } from "node:path";
 import type { ConnectionOptions } from "node:tls";
 import { checkStart, ifGiven, type Start, toPartition } from "./values.js";
 import { TIMER_MAX } from "./waiting.js";
@@ -8,9 +9,16 @@ import { TIMER_MAX } from "./waiting.js";
 export interface Config {
   /** The `host:port` of some of the cluster's nodes. The default is `KORE_SERVERS`, or `127.0.0.1:7420`. */
   servers: readonly string[];
-  /** A secured cluster needs it. The default trusts only the file `KORE_CA`, if that is set. */
+  /**
+   * A secured cluster's `ca.crt`. The default is `KORE_CA`. Each new connection reads it again, so it can be replaced
+   * while the client runs.
+   */
+  caFile: string;
+  /** Fixed settings of TLS. They take the place of `KORE_CA`, and add to a `caFile` that is given. */
   tls: ConnectionOptions | false;
-  /** The default is `KORE_TOKEN`, or what is in the file `KORE_TOKEN_FILE`. */
+  /** The file of the token to log in with. The default is `KORE_TOKEN_FILE`. It is read like `caFile`. */
+  tokenFile: string;
+  /** A fixed token, which takes the place of `tokenFile`. The default is `KORE_TOKEN`. */
   token: string;
   /** The limit on each call, with its retries. The default is 5 seconds. */
   timeoutMs: number;
@@ -18,26 +26,57 @@ export interface Config {
   onWarning: (message: string, cause: unknown) => void;
 }
 
-function readToken(path: string): string {
-  if (/^kore_\S+_[0-9a-f]{64}$/.test(path.trim()))
-    throw new TypeError("KORE_TOKEN_FILE holds a token, and not the name of a file");
-  return readFileSync(path, "utf8");
+/** What a client keeps of its `Config`. */
+export interface Settings extends Pick<Config, "servers" | "timeoutMs" | "onWarning"> {
+  /** These give what a new connection needs. */
+  tls: (() => ConnectionOptions) | false;
+  token: () => string;
 }
 
-export function withDefaults(given: Partial<Config>): Config {
+/**
+ * It throws unless the file is sound now. Its function reads the file again at each call, and returns what that held
+ * when it was last sound. A file that is being rewritten may be missing or empty.
+ */
+function follow(name: string, sound: RegExp, expected: string): () => string {
+  if (/^kore_\S+_[0-9a-f]{64}$/.test(name.trim()))
+    throw new TypeError("the setting of a file holds a token, and not the name of a file");
+  const path = resolve(name);
+  const read = () => {
+    const text = readFileSync(path, "utf8");
+    if (!sound.test(text)) throw new TypeError(`${path} has no ${expected}`);
+    return text;
+  };
+  let last = read();
+  return () => {
+    try {
+      last = read();
+    } catch {
+      // The last sound text stays.
+    }
+    return last;
+  };
+}
+
+export function withDefaults(given: Partial<Config>): Settings {
   const { KORE_SERVERS, KORE_CA, KORE_TOKEN, KORE_TOKEN_FILE } = process.env;
   const {
     servers = (KORE_SERVERS || "127.0.0.1:7420").split(",").map((it) => it.trim()),
-    tls = !!KORE_CA && { ca: readFileSync(KORE_CA) },
-    token = KORE_TOKEN || (KORE_TOKEN_FILE ? readToken(KORE_TOKEN_FILE) : ""),
+    tls,
+    caFile = tls === undefined ? KORE_CA : "",
+    token = given.tokenFile ? "" : KORE_TOKEN,
+    tokenFile = given.token === undefined ? KORE_TOKEN_FILE : "",
     timeoutMs = 5000,
     onWarning = (message, cause) => console.warn("kore: %s:", message, cause),
   } = given;
   if (!Array.isArray(servers) || !servers.length)
     throw new TypeError("servers must be an array with at least one host:port");
-  if (token && !tls) throw new TypeError("a token is never sent without TLS, so set tls or KORE_CA");
+  const currentToken = tokenFile && !token ? follow(tokenFile, /\S/, "token") : () => token ?? "";
+  const ca = caFile && follow(caFile, /-----END [A-Z0-9 ]*CERTIFICATE-----/, "certificate");
+  if ((token || tokenFile) && !tls && !ca)
+    throw new TypeError("a token is never sent without TLS, so set caFile or KORE_CA");
   checkRange(1, { timeoutMs });
-  return { servers, tls, token, timeoutMs, onWarning };
+  const currentTls = ca ? () => ({ ca: ca(), ...tls }) : !!tls && (() => tls);
+  return { servers, tls: currentTls, token: currentToken, timeoutMs, onWarning };
 }
 
 /** The settings of one member of a consumer group. */

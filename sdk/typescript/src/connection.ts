@@ -4,7 +4,8 @@ import { once } from "node:events";
 import net from "node:net";
 import tls from "node:tls";
 import { refusalOf } from "./codec.js";
-import type { Config } from "./config.js";
+import type { Settings } from "./config.js";
+import { firstSuccess, resolveHost, split } from "./dialling.js";
 import { FrameReader } from "./frames.js";
 import { CallResponse } from "./messages.js";
 import { monotonic } from "./waiting.js";
@@ -98,22 +99,32 @@ export class Connection {
   }
 }
 
-/** Connects and logs in. The destination is empty for a seed, where any node will do. */
-export async function dial(config: Config, address: string, to: Buffer, signal: AbortSignal): Promise<Connection> {
-  const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
-  if (!host) throw new Error("the address is not a host:port");
-  const place = { host, port: Number(port) };
-  const servername = net.isIP(host) ? undefined : host;
-  const socket = config.tls
-    ? tls.connect({ minVersion: "TLSv1.3", servername, ...config.tls, ...place })
-    : net.connect(place);
-  const connection = new Connection(socket);
-  await connection.within(CONNECT_TIMEOUT, signal, once(socket, "connect"));
+/** Connects and logs in. For a seed, where any node will do, the destination is empty and `ip` is given. */
+export async function dial(
+  config: Settings,
+  address: string,
+  to: Buffer,
+  signal: AbortSignal,
+  ip?: string,
+): Promise<Connection> {
+  const { host, port } = split(address);
+  const connect = async (ip: string, signal: AbortSignal) => {
+    // The certificate is checked against the server's name, or else against the address.
+    const [place, servername] = [{ host: ip, port }, net.isIP(host) ? undefined : host];
+    const socket = config.tls
+      ? tls.connect({ minVersion: "TLSv1.3", servername, ...config.tls(), ...place })
+      : net.connect(place);
+    const [connection, secured] = [new Connection(socket), new Promise((it) => socket.once("secureConnect", it))];
+    await connection.within(CONNECT_TIMEOUT, signal, once(socket, "connect"));
+    return { connection, secured };
+  };
+  const ips = ip ? [ip] : await resolveHost(address, signal);
+  const { connection, secured } = await firstSuccess(ips, signal, connect, (late) => late.connection.close());
   if (config.tls) {
-    await connection.within(HANDSHAKE_TIMEOUT, signal, once(socket, "secureConnect"));
-    await connection.within(HANDSHAKE_TIMEOUT, signal, connection.exchange(to, login(config.token)));
+    await connection.within(HANDSHAKE_TIMEOUT, signal, secured);
+    await connection.within(HANDSHAKE_TIMEOUT, signal, connection.exchange(to, login(config.token())));
   } else {
-    socket.write(to);
+    connection.socket.write(to);
   }
   if (connection.failure) throw connection.failure;
   return connection;

@@ -8,7 +8,7 @@ import { setMaxListeners } from "node:events";
 import { IdClock } from "./clock.js";
 import { ClusterMap, CONTROL } from "./cluster-map.js";
 import { describeFrame } from "./codec.js";
-import type { Config } from "./config.js";
+import type { Settings } from "./config.js";
 import { type Connection, destination, dial } from "./connection.js";
 import { closed, hasReason, type NotAttemptedError, unauthenticated, unavailable } from "./errors.js";
 import type * as pb from "./messages.js";
@@ -51,7 +51,7 @@ export class Router {
   #askSeedsAt = 0;
 
   constructor(
-    readonly config: Config,
+    readonly config: Settings,
     first: FirstDescription,
   ) {
     setMaxListeners(0, this.closing);

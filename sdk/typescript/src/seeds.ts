@@ -1,14 +1,12 @@
 /** Gets a map from any one of the servers. */
 
-import { randomInt } from "node:crypto";
 import { describeFrame } from "./codec.js";
-import type { Config } from "./config.js";
+import type { Settings } from "./config.js";
 import { dial, PIPELINE_OPENING } from "./connection.js";
+import { firstSuccess, resolveHost } from "./dialling.js";
 import { hasReason, unauthenticated, unavailable } from "./errors.js";
 import type * as pb from "./messages.js";
-import { monotonic, Notifier } from "./waiting.js";
-
-const NEXT_SEED_DELAY = 250;
+import { monotonic } from "./waiting.js";
 
 export interface FirstDescription {
   description: pb.ClusterDescription;
@@ -17,30 +15,26 @@ export interface FirstDescription {
 }
 
 /** It fails once every server has failed. */
-export async function describeAny(config: Config, signal?: AbortSignal): Promise<FirstDescription> {
-  const [untried, ended, rest] = [[...config.servers], new Notifier(), new AbortController()];
+export async function describeAny(config: Settings, signal?: AbortSignal): Promise<FirstDescription> {
   const failures: [string, unknown][] = [];
-  const answers: FirstDescription[] = [];
-  while (!answers.length && failures.length < config.servers.length && !signal?.aborted) {
-    for (const address of untried.splice(randomInt(untried.length || 1), 1)) {
-      describe(config, address, rest.signal)
-        .then(
-          (answer) => answers.push(answer),
-          (error) => failures.push([address, error]),
-        )
-        .then(() => ended.notify());
-    }
-    await ended.wait(NEXT_SEED_DELAY, signal);
-  }
-  rest.abort();
-  if (answers[0]) return answers[0];
+  const describeSeed = async (address: string, signal: AbortSignal) => {
+    const note = (error: unknown) => {
+      failures.push([address, error]);
+      throw error;
+    };
+    // Each address may be another node, so each counts as a seed.
+    const ips = await resolveHost(address, signal).catch(note);
+    return firstSuccess(ips, signal, (ip, signal) => describe(config, address, ip, signal).catch(note));
+  };
+  const answer = await firstSuccess(config.servers, signal, describeSeed).catch(() => undefined);
+  if (answer) return answer;
   if (failures.some(([, error]) => hasReason(error, "unauthenticated"))) throw unauthenticated();
   const hint = config.tls ? "" : " (a secured cluster needs TLS)";
   throw unavailable(`no server responded${hint}: ${failures.map((it) => it.join(": ")).join("; ")}`);
 }
 
-async function describe(config: Config, address: string, signal: AbortSignal): Promise<FirstDescription> {
-  const connection = await dial(config, address, Buffer.alloc(0), signal);
+async function describe(config: Settings, address: string, ip: string, signal: AbortSignal): Promise<FirstDescription> {
+  const connection = await dial(config, address, Buffer.alloc(0), signal, ip);
   const askedAt = monotonic();
   const { description } = await connection.within(
     config.timeoutMs,

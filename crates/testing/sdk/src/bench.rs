@@ -11,7 +11,7 @@ use kore_local::{Cluster, Options};
 use kore_model::Retention;
 use kore_sdk_tests::messages::{Op, OrdersJob, OrdersResult};
 
-use crate::driver::{Access, Driver, Library, cpu_time};
+use crate::driver::{Access, Driver, GivenToken, Library, cpu_time};
 
 const TABLE: &str = "orders";
 /// A run counts towards capacity only within the main job's limits on the 99th percentiles.
@@ -85,9 +85,8 @@ impl Args {
         let (ca, token) = files.clone().unzip();
         let admin = Client::builder().with_files(ca, token)?.connect(cluster.addresses()).await?;
         admin.create_table(TABLE).await?;
-        let login = files
-            .map(|(ca, token)| std::fs::read_to_string(token).map(|it| (ca, it.trim().into())));
-        let access = Access { servers: cluster.addresses(), login: login.transpose()? };
+        let login = files.map(|(ca, token)| (ca, GivenToken::File(token)));
+        let access = Access { servers: cluster.addresses(), login };
         let mut testbed = Testbed { cluster, admin, streams: 0 };
 
         let mut drivers = Vec::new();

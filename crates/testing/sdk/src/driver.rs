@@ -33,7 +33,13 @@ pub struct Library {
 pub struct Access {
     pub servers: Vec<String>,
     /// The CA's file and a token, for a secured cluster.
-    pub login: Option<(PathBuf, String)>,
+    pub login: Option<(PathBuf, GivenToken)>,
+}
+
+#[derive(Clone)]
+pub enum GivenToken {
+    Text(String),
+    File(PathBuf),
 }
 
 /// What the library returned. The outer `Result` around it is for a driver that broke its contract.
@@ -73,7 +79,10 @@ impl Driver {
         command.args(arguments).env("KORE_SERVERS", access.servers.join(","));
         command.env_remove("KORE_CA").env_remove("KORE_TOKEN").env_remove("KORE_TOKEN_FILE");
         if let Some((ca, token)) = &access.login {
-            command.env("KORE_CA", ca).env("KORE_TOKEN", token);
+            match token {
+                GivenToken::Text(text) => command.env("KORE_CA", ca).env("KORE_TOKEN", text),
+                GivenToken::File(path) => command.env("KORE_CA", ca).env("KORE_TOKEN_FILE", path),
+            };
         }
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         let mut process = command.spawn().with_context(|| format!("run {program}"))?;

@@ -3,8 +3,9 @@
 from ._batch import Batch
 from ._blocking import Client, Consumer, Tail
 from ._client import AsyncClient
-from ._config import Config, GroupConfig, RetryPolicy, trust_file
+from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
+from ._credentials import trust_file
 from ._errors import AbortedError, DamagedPageError, KoreError, NotAttemptedError, Reason, UnknownOutcomeError
 from ._processor import DeadLetter
 from ._tail import AsyncTail

@@ -12,6 +12,7 @@ from ._batch import Batch, Headers, set_key
 from ._codec import read_of, row_of
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
+from ._dialling import resolve_all
 from ._errors import KoreError, NotAttemptedError, Reason, check_process, is_outage, unexpected_response
 from ._monitor import Monitor
 from ._processor import AsyncHandler, Processor
@@ -70,6 +71,7 @@ class AsyncClient:
         """Gets the cluster's map from any one of the servers. The default is `Config.from_env()`."""
         config = config or Config.from_env()
         router = Router(config, *await describe_any(config))
+        await resolve_all(router.map.addresses.values())
         router.spawn(Monitor(router).run())
         return cls(router)
 

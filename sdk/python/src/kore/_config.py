@@ -3,52 +3,59 @@
 from __future__ import annotations
 
 import os
-import re
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
 
+from ._credentials import FollowedFile, read_token, trust_file
 from ._errors import KoreError
 from ._values import Duration, Start
 
 _DEFAULT_SERVER = "127.0.0.1:7420"
 
 
-def trust_file(path: str | os.PathLike[str]) -> ssl.SSLContext:
-    """TLS settings that trust only the authorities in a PEM file, such as the cluster's `ca.crt`."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.load_verify_locations(path)
-    return context
-
-
 @dataclass(frozen=True, kw_only=True)
 class Config:
     servers: Sequence[str] = (_DEFAULT_SERVER,)
     """The `host:port` of some of the cluster's nodes. The client learns of the others."""
+    ca_file: str | os.PathLike[str] | None = None
+    """A secured cluster's `ca.crt`. Each new connection reads it again, so it can be replaced while the client runs."""
     tls: ssl.SSLContext | None = None
-    """A secured cluster needs it. See `trust_file`."""
+    """Fixed settings of TLS, which take the place of `ca_file`."""
+    token_file: str | os.PathLike[str] | None = None
+    """The file of the token to log in with. It is read like `ca_file`."""
     token: str = field(default="", repr=False)
+    """A fixed token, which takes the place of `token_file`."""
     timeout: Duration = 5.0
     """The limit on each call, with its retries."""
+    _authorities: FollowedFile[ssl.SSLContext] | None = field(default=None, init=False, repr=False, compare=False)
+    _token: FollowedFile[str] | None = field(default=None, init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
         if isinstance(self.servers, str) or not self.servers:
             raise ValueError("servers must be a list with at least one host:port")
-        if self.token and self.tls is None:
-            raise ValueError("a token is never sent without TLS, so set tls or KORE_CA")
+        if self.token_file and not self.token:
+            object.__setattr__(self, "_token", FollowedFile(self.token_file, read_token))
+        if self.ca_file and self.tls is None:
+            object.__setattr__(self, "_authorities", FollowedFile(self.ca_file, trust_file))
+        if (self.token or self.token_file) and not (self.tls or self.ca_file):
+            raise ValueError("a token is never sent without TLS, so set ca_file or KORE_CA")
+
+    def current_credentials(self) -> tuple[ssl.SSLContext | None, str]:
+        """The settings of TLS and the token, for a new connection."""
+        tls = self._authorities.current() if self._authorities else self.tls
+        return tls, self._token.current() if self._token else self.token
 
     @classmethod
     def from_env(cls, *, timeout: Duration = 5.0) -> Config:
         """Reads `KORE_SERVERS`, `KORE_CA`, and `KORE_TOKEN` or `KORE_TOKEN_FILE`. Any may be unset."""
-        token, ca = os.environ.get("KORE_TOKEN", ""), os.environ.get("KORE_CA")
-        if not token and (path := os.environ.get("KORE_TOKEN_FILE")):
-            if re.fullmatch(r"kore_\S+_[0-9a-f]{64}", path.strip()):
-                raise ValueError("KORE_TOKEN_FILE holds a token, and not the name of a file")
-            token = Path(path).read_text()
-        servers = [it.strip() for it in (os.environ.get("KORE_SERVERS") or _DEFAULT_SERVER).split(",")]
-        return cls(servers=servers, tls=trust_file(ca) if ca else None, token=token, timeout=timeout)
+        return cls(
+            servers=[it.strip() for it in (os.environ.get("KORE_SERVERS") or _DEFAULT_SERVER).split(",")],
+            ca_file=os.environ.get("KORE_CA"),
+            token_file=os.environ.get("KORE_TOKEN_FILE"),
+            token=os.environ.get("KORE_TOKEN", ""),
+            timeout=timeout,
+        )
 
 
 @dataclass(frozen=True)

@@ -15,6 +15,7 @@ from google.protobuf.message import DecodeError
 
 from ._codec import FRAME_BYTES_MAX, refusal_of
 from ._config import Config
+from ._dialling import first_success, resolve, split
 from ._errors import KoreError
 from .v1.call_pb2 import CallResponse
 
@@ -138,25 +139,30 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_detach_sockets)
 
 
-async def dial(config: Config, address: str, destination: bytes) -> Connection:
-    """Connects and logs in. The destination is empty for a seed, where any node will do."""
+async def dial(config: Config, address: str, destination: bytes, ip: str | None = None) -> Connection:
+    """Connects and logs in. For a seed, where any node will do, the destination is empty and `ip` is given."""
     loop = asyncio.get_running_loop()
-    host, _, port = address.rpartition(":")
-    host = host.strip("[]")
-    async with asyncio.timeout(_CONNECT_TIMEOUT):
-        tcp, connection = await loop.create_connection(Connection, host, int(port))
+    host, port = split(address)
+
+    async def connect(ip: str) -> Connection:
+        async with asyncio.timeout(_CONNECT_TIMEOUT):
+            return (await loop.create_connection(Connection, ip, port))[1]
+
+    connection = await first_success([ip] if ip else await resolve(address), connect, Connection.close)
+    tcp = connection.transport
     try:
-        if config.tls is None:
+        context, token = config.current_credentials()
+        if context is None:
             tcp.write(destination)
         else:
             tls = await loop.start_tls(
-                tcp, connection, config.tls, server_hostname=host, ssl_handshake_timeout=_HANDSHAKE_TIMEOUT
+                tcp, connection, context, server_hostname=host, ssl_handshake_timeout=_HANDSHAKE_TIMEOUT
             )
             if tls is None:
                 raise ConnectionError("the connection was closed during the TLS handshake")
             connection.transport = tls
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT):
-                await connection.exchange(destination + login(config.token))
+                await connection.exchange(destination + login(token))
         if connection.failure:
             raise ConnectionError(str(connection.failure))
     except BaseException:

@@ -14,7 +14,7 @@ use kore_sdk_tests::messages::{
 use serde_json::{Value, json};
 
 use super::processors::{Processors, counter};
-use crate::driver::{Access, Driver, Library};
+use crate::driver::{Access, Driver, GivenToken, Library};
 
 pub const FORBIDDEN_TABLE: &str = "secrets";
 const POLLS_MAX: usize = 300;
@@ -74,7 +74,7 @@ pub async fn run(
 
 async fn wrong_token(library: &Library, access: &Access) -> Result<()> {
     let token = Token::new("app", [0; 32]).expose().to_owned();
-    let login = access.login.clone().map(|(ca, _)| (ca, token));
+    let login = access.login.clone().map(|(ca, _)| (ca, GivenToken::Text(token)));
     match Driver::try_start(library, &Access { login, ..access.clone() }).await? {
         Err(failure) if failure.reason == "unauthenticated" => Ok(()),
         other => bail!("it got {:?}", other.map(|_| "a connection")),

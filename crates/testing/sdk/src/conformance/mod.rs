@@ -8,6 +8,8 @@ mod late_copy;
 mod late_retries;
 mod members;
 mod moved_nodes;
+mod name_servers;
+mod names;
 mod processors;
 mod proxy;
 mod random_members;
@@ -16,6 +18,7 @@ mod recording;
 mod relay;
 mod relayed;
 mod resets;
+mod rotation;
 mod scripted;
 mod shares;
 mod short_ids;
@@ -35,7 +38,7 @@ use kore_local::{Cluster, Options};
 use kore_model::Retention;
 
 use self::recording::{Phase, Recording, Role};
-use crate::driver::{Access, Driver, Library};
+use crate::driver::{Access, Driver, GivenToken, Library};
 
 const PARTITIONS: u32 = 12;
 const ORDERS: &str = "app.orders";
@@ -81,6 +84,12 @@ pub struct Args {
     /// Run only the cases whose nodes the suite plays itself
     #[arg(long)]
     scripted: bool,
+    /// Run only the cases of changing credentials and failing names
+    #[arg(long)]
+    dialling: bool,
+    /// This process has its own namespaces, for the cases of names
+    #[arg(long, hide = true)]
+    enclosed: bool,
     /// Where to write the history and the nodes' logs
     #[arg(long, default_value = "target/sdk/conformance")]
     out: PathBuf,
@@ -96,7 +105,11 @@ struct Drivers {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        if let Some(seeds) = self.seeds {
+        if self.enclosed {
+            return names::run(&self.kore, &self.libraries).await;
+        } else if self.dialling {
+            return self.dial().await;
+        } else if let Some(seeds) = self.seeds {
             for seed in self.seed..self.seed + seeds {
                 relayed::run(&self.kore, &self.libraries, seed, false).await?;
             }
@@ -109,6 +122,7 @@ impl Args {
         }
         relayed::run(&self.kore, &self.libraries, self.seed, true).await?;
         moved_nodes::run(&self.kore, &self.libraries).await?;
+        self.dial().await?;
         stale_tail::run(&self.kore, &self.libraries).await?;
         fast_clock::run(&self.kore, &self.libraries).await?;
         late_copy::run(&self.kore, &self.libraries).await?;
@@ -148,6 +162,11 @@ impl Args {
         short_ids::run(&mut cluster, &admin, &drivers.busy).await?;
         drop(cluster);
         Ok(std::fs::remove_dir_all(self.out.join("cluster"))?)
+    }
+
+    async fn dial(&self) -> Result<()> {
+        rotation::run(&self.kore, &self.libraries).await?;
+        names::run_enclosed(&self.kore, &self.libraries)
     }
 
     async fn load(
@@ -216,7 +235,7 @@ async fn prepare(cluster: &Cluster) -> Result<(Client, Access)> {
     admin.create_stream(POSTINGS, Some(POSTINGS_PARTITIONS), Retention::default()).await?;
     let grants = GRANTS.into_iter().map(Grant::parse).collect::<Result<Vec<_>, _>>()?;
     let (token, _) = admin.create_user("app", grants.concat(), Quotas::default()).await?;
-    Ok((admin, Access { servers, login: Some((ca, token.expose().into())) }))
+    Ok((admin, Access { servers, login: Some((ca, GivenToken::Text(token.expose().into()))) }))
 }
 
 /// The present, for the first send of a chosen ID.

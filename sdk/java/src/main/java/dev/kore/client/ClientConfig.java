@@ -1,9 +1,9 @@
 package dev.kore.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -22,8 +23,8 @@ import javax.net.ssl.TrustManagerFactory;
  */
 public final class ClientConfig {
   List<String> servers = List.of("127.0.0.1:7420");
-  SSLContext tls;
-  String token = "";
+  Supplier<SSLContext> tls;
+  Supplier<String> token = () -> "";
   Duration timeout = Duration.ofSeconds(5);
   Executor executor;
 
@@ -59,16 +60,21 @@ public final class ClientConfig {
 
   /** Uses TLS, which a secured cluster needs. The client checks each node's host name itself. */
   public ClientConfig tls(SSLContext context) {
-    tls = context;
+    tls = context == null ? null : () -> context;
     return this;
   }
 
   /**
    * Uses TLS, and trusts only the certificate authorities in a PEM file, such as the cluster's
-   * {@code ca.crt}.
+   * {@code ca.crt}. Each new connection reads it again, so it can be replaced while the client runs.
    */
   public ClientConfig trust(Path pem) {
-    try (InputStream in = Files.newInputStream(pem)) {
+    tls = new FollowedFile<>(pem, content -> trusting(pem, content));
+    return this;
+  }
+
+  private static SSLContext trusting(Path pem, byte[] content) {
+    try (var in = new ByteArrayInputStream(content)) {
       var roots = KeyStore.getInstance("PKCS12");
       roots.load(null, null);
       for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
@@ -81,29 +87,31 @@ public final class ClientConfig {
       trust.init(roots);
       var context = SSLContext.getInstance("TLSv1.3");
       context.init(null, trust.getTrustManagers(), null);
-      return tls(context);
-    } catch (IOException e) {
-      throw new UncheckedIOException("read the certificate authorities in " + pem, e);
-    } catch (GeneralSecurityException e) {
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException(pem + " has no usable certificate", e);
     }
   }
 
   /** Sets the token to log in with. It needs TLS. */
   public ClientConfig token(String token) {
-    this.token = token.strip();
+    String stripped = token.strip();
+    this.token = () -> stripped;
     return this;
   }
 
+  /** Logs in with the token in a file. Each new connection reads it again. It needs TLS. */
   public ClientConfig tokenFile(Path file) {
-    if (file.toString().strip().matches("kore_\\S+_[0-9a-f]{64}")) {
-      throw new IllegalArgumentException("a token was given in place of its file");
+    token = new FollowedFile<>(file, content -> tokenIn(file, content));
+    return this;
+  }
+
+  private static String tokenIn(Path file, byte[] content) {
+    String token = new String(content, UTF_8).strip();
+    if (token.isEmpty()) {
+      throw new IllegalArgumentException(file + " is empty");
     }
-    try {
-      return token(Files.readString(file));
-    } catch (IOException e) {
-      throw new UncheckedIOException("read the token in " + file, e);
-    }
+    return token;
   }
 
   /** Bounds each call, with its retries. The default is 5 seconds. */

@@ -14,9 +14,12 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 
@@ -41,10 +44,11 @@ final class Connection {
 
   private static final int BUFFER_BYTES = 32 << 10;
 
-  /** A null context means no TLS. */
-  record Credentials(SSLContext tls, String token) {}
+  /** These give what a new connection needs. A null {@code tls} means no TLS. */
+  record Credentials(Supplier<SSLContext> tls, Supplier<String> token) {}
 
-  private final Socket tcp = new Socket();
+  private final Sockets attempts = new Sockets();
+  private Socket tcp;
   private DataInputStream in;
   OutputStream out;
 
@@ -56,16 +60,27 @@ final class Connection {
    * login is a {@link NotAttemptedException}.
    */
   void open(Credentials credentials, String address, byte[] destination) throws IOException {
-    int colon = address == null ? -1 : address.lastIndexOf(':');
-    if (colon < 0) {
-      throw new IOException("the address is not host:port: " + address);
-    }
-    String host = address.substring(0, colon).replaceAll("^\\[|]$", "");
-    int port = Integer.parseInt(address.substring(colon + 1));
+    open(credentials, address, Dialling.resolve(address), destination);
+  }
+
+  /** The same, for a host whose IP addresses are known. */
+  void open(Credentials credentials, String address, List<InetAddress> ips, byte[] destination)
+      throws IOException {
+    InetSocketAddress named = Dialling.split(address);
+    String host = named.getHostString();
+    int port = named.getPort();
+    tcp =
+        Dialling.firstSuccess(
+            ips,
+            ip -> {
+              Socket attempt = attempts.create();
+              attempt.connect(new InetSocketAddress(ip, port), CONNECT_TIMEOUT_MS);
+              return attempt;
+            });
+    attempts.keepOnly(tcp);
     tcp.setTcpNoDelay(true);
-    tcp.connect(new InetSocketAddress(host, port), CONNECT_TIMEOUT_MS);
     tcp.setSoTimeout(LOGIN_TIMEOUT_MS);
-    Socket socket = credentials.tls == null ? tcp : secure(credentials.tls, host, port);
+    Socket socket = credentials.tls == null ? tcp : secure(credentials.tls.get(), host, port);
     out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
     InputStream watched =
         new FilterInputStream(socket.getInputStream()) {
@@ -87,7 +102,7 @@ final class Connection {
     in = new DataInputStream(new BufferedInputStream(watched, BUFFER_BYTES));
     out.write(destination);
     if (credentials.tls != null) {
-      send(login(credentials.token));
+      send(login(credentials.token.get()));
       var response = CallResponse.parseFrom(read());
       if (response.hasNotAttempted()) {
         throw NotAttemptedException.from(response.getNotAttempted());
@@ -134,11 +149,7 @@ final class Connection {
    * truncated unnoticed.
    */
   void close() {
-    try {
-      tcp.close();
-    } catch (IOException ignored) {
-      // The socket is of no more use either way.
-    }
+    attempts.keepOnly(null);
   }
 
   static byte[] destination(long cluster, int node) {

@@ -54,7 +54,7 @@ public final class KoreClient implements AutoCloseable {
    * @throws NotAttemptedException once all of them have failed
    */
   public static KoreClient connect(ClientConfig config) {
-    if (!config.token.isEmpty() && config.tls == null) {
+    if (!config.token.get().isEmpty() && config.tls == null) {
       throw new IllegalArgumentException(
           "a token is never sent without TLS, so call trust() or set KORE_CA");
     }
@@ -63,6 +63,7 @@ public final class KoreClient implements AutoCloseable {
     Duration timeout = config.timeout;
     Supplier<Seeds.Reply> seeds = () -> Seeds.describeAny(credentials, servers, timeout);
     var router = new Router(credentials, seeds);
+    Dialling.resolveAll(router.map.addresses.values());
     router.monitor.start();
     // This pool adds a thread while a callback waits for another call, and its idle threads end by
     // themselves.

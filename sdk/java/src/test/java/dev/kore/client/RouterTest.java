@@ -14,7 +14,7 @@ class RouterTest {
     description.getMapBuilder().addMembersBuilder().setNode(2);
     description.getMapBuilder().addPartitionsBuilder().addReplicas(2);
     description.addLeadersBuilder().setPartition(0).setLeader(1).setTerm(1);
-    var router = new Router(null, () -> new Seeds.Reply("", description.build(), Time.now(), null));
+    var router = new Router(null, () -> new Seeds.Reply(description.build(), Time.now()));
     router.nodes.get(1).isSuspect = true;
     router.requestRefresh(0);
     assertEquals(Set.of(1, 2), router.monitor.requested);

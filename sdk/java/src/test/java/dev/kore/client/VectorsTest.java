@@ -136,7 +136,7 @@ class VectorsTest {
   @Test
   void batches() throws IOException {
     var description = response(vectors.getAsJsonObject("description")).getDescription();
-    var router = new Router(null, () -> new Seeds.Reply("", description, Time.now(), null));
+    var router = new Router(null, () -> new Seeds.Reply(description, Time.now()));
     for (JsonObject it : section("batches")) {
       var call = new BatchCall(router, Values.batch(it.getAsJsonObject("batch")).message());
       assertEquals(it.get("home").getAsInt(), call.route(router.map));
