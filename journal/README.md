@@ -184,6 +184,7 @@ Read these five first:
 | entry | question | decision | status |
 |---|---|---|---|
 | [security](security.md) | Where are users and TLS handled? | At the node where a request arrives. The core knows of neither. | Stands. |
+| [rotation-and-names](rotation-and-names.md) | How do clients outlast new credentials and failing name servers? | Each connection reads the files again, and falls back on a name's last addresses. | Stands. |
 | [metrics](metrics.md) | How are metrics counted without slowing the shards? | Each thread has its own counters, and a scrape adds them up. | Stands. |
 
 ## Testing
