@@ -21,7 +21,7 @@ Four faults were reproduced on real processes:
 | A callback for the token | Not built. Secret stores' agents and Kubernetes deliver files. |
 
 Reading again is not enough. Between a revocation and the closing of a connection, a node answered `unauthenticated`, which no library retries, and which ends a tail.
-Five libraries could each have learnt to retry it. The node now answers `unavailable` on a framed connection that had logged in, and the next login decides. So a client with only the revoked token still gets `unauthenticated`.
+With the new libraries and the old node, the conformance case failed so in its one run. Five libraries could each have learnt to retry it. The node now answers `unavailable` on a framed connection that had logged in, and the next login decides. So a client with only the revoked token still gets `unauthenticated`.
 
 ## Expiry
 
