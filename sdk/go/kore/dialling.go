@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// lookupPatience is how long a look-up may take before the name's last addresses are used.
-	lookupPatience = 100 * time.Millisecond
-	// lookupTimeout is the limit for a name with no addresses yet. A resolver waits 5 s for each
+	// lookupTimeout is how long a look-up may take before the name's last addresses are used.
+	lookupTimeout = 100 * time.Millisecond
+	// firstLookupTimeout is the limit for a name with no addresses yet. A resolver waits 5 s for each
 	// silent server.
-	lookupTimeout = 30 * time.Second
+	firstLookupTimeout = 30 * time.Second
 	// nextAttemptDelay is how long to wait for one seed or address before trying the next as well.
 	nextAttemptDelay = 250 * time.Millisecond
 	// connectTimeout is long enough for one lost SYN.
@@ -53,7 +53,7 @@ func lookUp(host string) *lookup {
 	lookups.byHost[host] = l
 	go func() {
 		defer close(l.done)
-		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), firstLookupTimeout)
 		defer cancel()
 		if l.found, l.err = net.DefaultResolver.LookupHost(ctx, host); l.err != nil && l.last != nil {
 			l.found, l.err = l.last, nil
@@ -75,7 +75,7 @@ func resolve(ctx context.Context, address string) ([]string, error) {
 	l := lookUp(host)
 	var late <-chan time.Time
 	if l.last != nil {
-		late = time.After(lookupPatience - time.Since(l.began))
+		late = time.After(lookupTimeout - time.Since(l.began))
 	}
 	select {
 	case <-l.done:

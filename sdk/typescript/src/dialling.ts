@@ -6,9 +6,9 @@ import { isIP } from "node:net";
 import { monotonic, Notifier } from "./waiting.js";
 
 /** How long a look-up may take before the name's last addresses are used. */
-const LOOKUP_PATIENCE = 100;
+const LOOKUP_TIMEOUT = 100;
 /** The limit for a name with no addresses yet. A resolver waits 5 s for each silent server. */
-const LOOKUP_TIMEOUT = 30_000;
+const FIRST_LOOKUP_TIMEOUT = 30_000;
 /** How long to wait for one seed or address before trying the next as well. */
 const NEXT_ATTEMPT_DELAY = 250;
 
@@ -52,7 +52,7 @@ export async function resolveHost(address: string, signal?: AbortSignal): Promis
     name.began = monotonic();
     void lookUp(host, name);
   }
-  const left = name.began + (name.last ? LOOKUP_PATIENCE : LOOKUP_TIMEOUT) - monotonic();
+  const left = name.began + (name.last ? LOOKUP_TIMEOUT : FIRST_LOOKUP_TIMEOUT) - monotonic();
   if (left > 0) await name.ended.wait(left, signal);
   if (!name.last) throw name.failure ?? new Error("no name server answered");
   return name.last;

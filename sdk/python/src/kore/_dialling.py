@@ -17,9 +17,9 @@ from typing import TypeVar
 _T = TypeVar("_T")
 
 # How long a look-up may take before the name's last addresses are used.
-_LOOKUP_PATIENCE = 0.1
+_LOOKUP_TIMEOUT = 0.1
 # The limit for a name with no addresses yet. A resolver waits 5 s for each silent server.
-_LOOKUP_TIMEOUT = 30.0
+_FIRST_LOOKUP_TIMEOUT = 30.0
 # How long to wait for one seed or address before trying the next as well.
 _NEXT_ATTEMPT_DELAY = 0.25
 
@@ -67,7 +67,7 @@ async def resolve(address: str) -> list[str]:
             ended.set_result(error)
     failure = None
     with suppress(TimeoutError):
-        async with asyncio.timeout(began + (_LOOKUP_PATIENCE if host in _last else _LOOKUP_TIMEOUT) - monotonic()):
+        async with asyncio.timeout(began + (_LOOKUP_TIMEOUT if host in _last else _FIRST_LOOKUP_TIMEOUT) - monotonic()):
             failure = await asyncio.wrap_future(ended)
     if host not in _last:
         raise ConnectionError(f"cannot find {host}: {failure or 'no name server answered'}")

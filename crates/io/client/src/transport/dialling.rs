@@ -18,9 +18,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// How long a look-up may take before the name's last addresses are used.
-const LOOKUP_PATIENCE: Duration = Duration::from_millis(100);
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
 /// The limit for a name with no addresses yet. A resolver waits 5 s for each silent server.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
+const FIRST_LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long to wait for one seed or address before trying the next as well.
 const NEXT_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
@@ -55,7 +55,7 @@ impl Resolved {
             let lookup = name.lookup.take().map_or_else(|| look_up(address.into()), Ok)?;
             (name.last.clone(), name.lookup.insert(lookup).clone())
         };
-        let limit = if last.is_empty() { LOOKUP_TIMEOUT } else { LOOKUP_PATIENCE };
+        let limit = if last.is_empty() { FIRST_LOOKUP_TIMEOUT } else { LOOKUP_TIMEOUT };
         let found = match timeout_at(began + limit, answer.wait_for(Option::is_some)).await {
             Ok(Ok(found)) => found.clone(),
             _ => None,
@@ -138,7 +138,7 @@ mod tests {
         socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
         for is_remembered in [false, true] {
             let found = Resolved { addresses: vec![socket.local_addr().unwrap()], is_remembered };
-            let failure = found.connect(LOOKUP_TIMEOUT).await.unwrap_err();
+            let failure = found.connect(FIRST_LOOKUP_TIMEOUT).await.unwrap_err();
             assert_eq!(failure.kind() == ErrorKind::ConnectionRefused, !is_remembered);
         }
     }

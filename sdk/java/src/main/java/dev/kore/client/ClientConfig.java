@@ -66,7 +66,7 @@ public final class ClientConfig {
 
   /**
    * Uses TLS, and trusts only the certificate authorities in a PEM file, such as the cluster's
-   * {@code ca.crt}. Each new connection reads it again, so it can be replaced while the client runs.
+   * {@code ca.crt}. Each new connection reads it again, so it can change while the client runs.
    */
   public ClientConfig trust(Path pem) {
     tls = new FollowedFile<>(pem, content -> trusting(pem, content));

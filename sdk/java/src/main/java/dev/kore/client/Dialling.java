@@ -23,10 +23,10 @@ import java.util.concurrent.LinkedBlockingQueue;
  */
 final class Dialling {
   /** How long a look-up may take before the name's last addresses are used. */
-  private static final long LOOKUP_PATIENCE = 100 * Time.MS;
+  private static final long LOOKUP_TIMEOUT = 100 * Time.MS;
 
   /** The limit for a name with no addresses yet. A resolver waits 5 s for each silent server. */
-  private static final long LOOKUP_TIMEOUT = 30_000 * Time.MS;
+  private static final long FIRST_LOOKUP_TIMEOUT = 30_000 * Time.MS;
 
   /** How long to wait for one seed or address before trying the next as well. */
   private static final long NEXT_ATTEMPT_DELAY_MS = 250;
@@ -91,7 +91,7 @@ final class Dialling {
     Lookup lookup =
         LOOKUPS.compute(
             host, (key, it) -> it != null && it.ended.getCount() > 0 ? it : new Lookup(host, it));
-    long limit = lookup.found.isEmpty() ? LOOKUP_TIMEOUT : LOOKUP_PATIENCE;
+    long limit = lookup.found.isEmpty() ? FIRST_LOOKUP_TIMEOUT : LOOKUP_TIMEOUT;
     try {
       lookup.ended.await(lookup.began + limit - Time.now(), NANOSECONDS);
     } catch (InterruptedException e) {
