@@ -104,7 +104,7 @@ impl Channels {
     pub(super) fn review_budget(&self, round_trip: Duration, load: &NodeLoad) {
         let mut budget = self.budget.lock();
         budget.round_trip = round_trip;
-        load.set_short_of_packets(budget.is_short(clock::instant()));
+        load.set_network(round_trip, budget.pressure(clock::instant()));
     }
 
     /// Shuts down our side of each socket that has been idle since the last call. Each side reads

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
+use crate::shared::load::PacketPressure;
+
 /// A connection is busy if it was given an envelope in the last window.
 const WINDOW: Duration = Duration::from_millis(20);
 /// With fewer busy connections than this, nothing is held.
@@ -53,8 +55,12 @@ pub(super) struct Hold {
 }
 
 impl PacketBudget {
-    pub fn is_short(&self, now: Instant) -> bool {
-        window_of(now) <= self.window + 1 && self.busy_before >= BUSY_WHEN_SHORT
+    pub fn pressure(&self, now: Instant) -> PacketPressure {
+        match if window_of(now) <= self.window + 1 { self.busy_before } else { 0 } {
+            ..BUSY_MIN => PacketPressure::None,
+            BUSY_MIN..BUSY_WHEN_SHORT => PacketPressure::Holding,
+            BUSY_WHEN_SHORT.. => PacketPressure::Short,
+        }
     }
 
     /// Each connection calls this with its first envelope of a window.

@@ -4,6 +4,7 @@
 //! The figures come from the metrics' counters, so no request pays for them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -11,8 +12,8 @@ use kore_node::JobKind;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
 
-use super::pacing;
-use crate::metrics::{self, SOCKET_KINDS};
+use super::pacing::{self, Workload};
+use crate::metrics::{self, KINDS, SOCKET_KINDS};
 
 /// The commit time is the least of this many samples, so that a failover does not make commits look
 /// slow.
@@ -27,16 +28,31 @@ const CORES_MAX: usize = 8;
 /// A node becomes busy only at this many times either threshold. The gap is wider than the load
 /// that fast gets add, so the state does not flap.
 const HYSTERESIS: f64 = 1.5;
+/// A round trip is worth more packets once a heartbeat's takes this long, with the threads at both
+/// ends. A busy node then still invites fast gets, until its shards' rate of requests reaches the
+/// end of the range. It does so again from the start of the range.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(1);
+const ROOMY_REQUEST_RATE: Range<f64> = 7_500.0..8_500.0;
 
 /// Whether a node invites its clients to confirm their gets themselves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum FastGets {
-    /// While it has packets and CPU to spare
+    /// While it is lightly loaded, or while the network is slow and its shards have room
     #[default]
     Auto,
     On,
     Off,
+}
+
+/// How a node saves packets, as it gets busy with more of its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PacketPressure {
+    None,
+    /// It holds envelopes back, so that they share packets.
+    Holding,
+    /// Packets are its main cost, and it saves them wherever it can.
+    Short,
 }
 
 /// The latest figures of load, for any thread to read. It has a cache line to itself, because it is
@@ -45,7 +61,12 @@ pub enum FastGets {
 #[repr(align(128))]
 pub struct NodeLoad {
     fast_gets: FastGets,
-    is_busy: AtomicBool,
+    shards: usize,
+    /// The cores that the machine or the container allows the process.
+    cores: usize,
+    has_spare_capacity: AtomicBool,
+    is_network_slow: AtomicBool,
+    holds_packets: AtomicBool,
     is_short_of_packets: AtomicBool,
     packets_per_second: AtomicU64,
     commit_micros: AtomicU64,
@@ -54,9 +75,11 @@ pub struct NodeLoad {
 /// Keeps a [`NodeLoad`] up to date.
 pub struct LoadSampler {
     last: Totals,
-    cores: f64,
-    /// A moving average of the cores that the process uses.
+    /// Moving averages of the cores that the process uses, and of each shard's requests a second.
     cpu: f64,
+    request_rate: f64,
+    is_busy: bool,
+    is_full: bool,
     /// The mean time to answer a batch, in each of the latest samples.
     commit_micros: VecDeque<u64>,
 }
@@ -66,28 +89,30 @@ struct Totals {
     at: Instant,
     cpu: Duration,
     socket_calls: u64,
+    requests: u64,
     batches: u64,
     batch_micros: u64,
 }
 
 impl NodeLoad {
-    pub fn new(fast_gets: FastGets) -> Self {
-        Self { fast_gets, ..Self::default() }
+    pub fn new(fast_gets: FastGets, shards: usize, cores: usize) -> Self {
+        Self { fast_gets, shards, cores, has_spare_capacity: true.into(), ..Self::default() }
     }
 
     /// Whether to save a get's round trip at the cost of more packets.
     pub fn has_spare_capacity(&self) -> bool {
         match self.fast_gets {
-            // A node that shares its cores is paced long before it has used its own share of them.
-            FastGets::Auto => !self.is_busy.load(Relaxed) && self.level() < 1.0,
+            FastGets::Auto => self.has_spare_capacity.load(Relaxed),
             FastGets::On => true,
             FastGets::Off => false,
         }
     }
 
-    /// Records whether the node is busy with so many peers that packets are its main cost.
-    pub fn set_short_of_packets(&self, is_short: bool) {
-        self.is_short_of_packets.store(is_short, Relaxed);
+    /// Records the round trip to the nearest neighbour, and how far packets are the node's main cost.
+    pub fn set_network(&self, round_trip: Duration, pressure: PacketPressure) {
+        self.is_network_slow.store(round_trip >= SLOW_ROUND_TRIP, Relaxed);
+        self.holds_packets.store(pressure != PacketPressure::None, Relaxed);
+        self.is_short_of_packets.store(pressure == PacketPressure::Short, Relaxed);
     }
 
     /// How far to trade latency for fewer packets and wake-ups, from 0 to 1.
@@ -109,9 +134,14 @@ impl NodeLoad {
 
 impl LoadSampler {
     pub fn start() -> Self {
-        let cores =
-            std::thread::available_parallelism().map_or(1, usize::from).min(CORES_MAX) as f64;
-        Self { last: Totals::read(), cores, cpu: 0.0, commit_micros: VecDeque::from([0; SAMPLES]) }
+        Self {
+            last: Totals::read(),
+            cpu: 0.0,
+            request_rate: 0.0,
+            is_busy: false,
+            is_full: false,
+            commit_micros: VecDeque::from([0; SAMPLES]),
+        }
     }
 
     pub fn sample(&mut self, load: &NodeLoad) {
@@ -122,16 +152,40 @@ impl LoadSampler {
             .store((3 * load.packets_per_second() + packets as u64) / 4, Relaxed);
 
         self.cpu = (3.0 * self.cpu + (now.cpu - before.cpu).as_secs_f64() / seconds) / 4.0;
-        let packets = load.packets_per_second() as f64;
-        let is_busy =
-            is_busy(load.is_busy.load(Relaxed), packets / self.cores, self.cpu / self.cores);
-        load.is_busy.store(is_busy, Relaxed);
+        let requests = (now.requests - before.requests) as f64 / load.shards.max(1) as f64;
+        self.request_rate = (3.0 * self.request_rate + requests / seconds) / 4.0;
 
         let mean =
             (now.batch_micros - before.batch_micros).checked_div(now.batches - before.batches);
         self.commit_micros.pop_front();
         self.commit_micros.push_back(mean.unwrap_or(0));
         load.commit_micros.store(self.commit_micros.iter().copied().min().unwrap_or(0), Relaxed);
+
+        let workload = Workload {
+            request_rate: self.request_rate,
+            cpu_share: self.cpu / load.cores.max(1) as f64,
+            holds_packets: load.holds_packets.load(Relaxed),
+        };
+        pacing::record_workload(workload);
+        let has_spare = self.has_spare_capacity(load, workload, pacing::is_crowded());
+        load.has_spare_capacity.store(has_spare, Relaxed);
+    }
+
+    fn has_spare_capacity(
+        &mut self,
+        load: &NodeLoad,
+        workload: Workload,
+        is_crowded: bool,
+    ) -> bool {
+        let cores = load.cores.clamp(1, CORES_MAX) as f64;
+        self.is_busy =
+            is_busy(self.is_busy, load.packets_per_second() as f64 / cores, self.cpu / cores);
+        let Range { start, end } = ROOMY_REQUEST_RATE;
+        self.is_full = workload.request_rate > if self.is_full { start } else { end };
+        // A node that shares its cores is paced long before it has used its own share of them.
+        let is_light = !self.is_busy && load.level() < 1.0;
+        let has_room = !(self.is_full || is_crowded || workload.holds_packets);
+        is_light || has_room && load.is_network_slow.load(Relaxed)
     }
 }
 
@@ -142,7 +196,11 @@ impl Totals {
             metrics::total(|it| &it.sent[link].calls)
                 + metrics::total(|it| &it.received[link].calls)
         };
+        // Questions about a term are left out, so that inviting them does not raise the rate.
+        let kinds = (0..KINDS.len()).filter(|&kind| kind != JobKind::Term as usize);
+        let requests = |kind: usize| metrics::total_distribution(|it| &it.latency[kind]).count();
         Self {
+            requests: kinds.map(requests).sum(),
             at: Instant::now(),
             cpu: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
             socket_calls: (0..SOCKET_KINDS.len()).map(calls).sum(),
@@ -171,5 +229,22 @@ mod tests {
             });
             assert_eq!(states, [false, false, true, true, false]);
         }
+    }
+
+    #[test]
+    fn a_busy_node_invites_fast_gets_only_on_a_slow_network_and_while_it_has_room() {
+        let (load, mut sampler) = (NodeLoad::new(FastGets::Auto, 6, 8), LoadSampler::start());
+        sampler.cpu = 6.0;
+        let mut invites = |round_trip, request_rate, holds_packets, is_crowded| {
+            load.set_network(round_trip, PacketPressure::None);
+            let workload = Workload { request_rate, holds_packets, cpu_share: 0.0 };
+            sampler.has_spare_capacity(&load, workload, is_crowded)
+        };
+        let rates = [6_000.0, 8_000.0, 9_000.0, 8_000.0, 6_000.0];
+        let by_rate = rates.map(|rate| invites(SLOW_ROUND_TRIP, rate, false, false));
+        assert_eq!(by_rate, [true, true, false, false, true]);
+        assert!(!invites(SLOW_ROUND_TRIP / 2, 6_000.0, false, false));
+        assert!(!invites(SLOW_ROUND_TRIP, 6_000.0, true, false));
+        assert!(!invites(SLOW_ROUND_TRIP, 6_000.0, false, true));
     }
 }

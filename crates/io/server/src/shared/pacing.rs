@@ -1,20 +1,23 @@
 //! Makes a busy node batch its work, rather than wake a thread for each thing that arrives. See
-//! `journal/pacing.md` and `journal/fixed-threads.md`.
+//! `journal/naps.md`.
 //!
-//! Waking a thread costs more than most of the work that it wakes for, and an iteration's packets
-//! and flushes cost the same however little they carry. A thread that handles everything at once
-//! therefore uses its whole core at a fraction of its capacity. So after each iteration it sleeps,
-//! ignoring wake-ups, until the node's *period* has passed since the iteration began. The flusher
-//! does the same after each flush. Leaders propose only once in a *round* of a few periods.
+//! An iteration's packets, flushes and wake-ups cost the same however little they carry. So after each
+//! iteration a shard may sleep, ignoring wake-ups, until the node's *period* has passed since the
+//! iteration began. The flusher does the same after each flush. An update waits for about fifteen
+//! periods, so the period is zero unless the node needs the CPU that it saves:
 //!
-//! The period follows the shards' *demand*: the time that their threads run or wait for a core. It
-//! is zero while that is small. A longer period lowers the demand, so the two reach a balance.
+//! - With cores of its own, the period follows the rate of requests for each shard. Neither a slow
+//!   network nor the period itself changes that rate, as they do the CPU and the requests in flight.
+//! - A *crowded* node is short of cores or of packets, and is paced at any rate. Its leaders also
+//!   propose only once in a *round* of two periods.
+//! - Neither applies while the shards' *demand* is small: the time that their threads run or wait for
+//!   a core.
 //!
 //! A few clients that each wait for their answer can keep threads busy too, but leave nothing to batch:
-//! a period would only slow them. So unless cores are short, it also takes many requests in flight.
+//! a period would only slow them. So unless threads wait for cores, it also takes many requests in flight.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -23,16 +26,22 @@ use parking_lot::Mutex;
 use crate::os::clock;
 use crate::os::machine::ThreadUsage;
 
-/// The period at full load. It must be short, because an update waits for about fifteen periods in
-/// all.
-const PERIOD_MAX: Duration = Duration::from_micros(250);
-/// A round is this much longer than a period at full load, because an update waits for only three.
+/// The period grows to this length between these numbers of requests a second for each shard. The
+/// second is about two thirds of a shard's capacity.
+const FULL_PERIOD: Duration = Duration::from_micros(450);
+const REQUEST_RATE: Range<f64> = 10_000.0..20_000.0;
+/// The least period of a crowded node.
+const CROWDED_PERIOD: Duration = Duration::from_micros(250);
+/// A node becomes crowded between these shares of the CPU that its machine or container allows. A
+/// container that reaches its limit is stopped for tens of milliseconds.
+const CPU_SHARE: Range<f64> = 0.6..0.85;
+/// A crowded node's round is this much longer than its period, because an update waits for only three.
 const ROUND_EXTRA: Duration = Duration::from_micros(200);
 /// The period grows by up to this much while threads wait for cores, because those waits cost more
 /// than longer sleeps. It grows between these two ratios of their waits to the time that they run.
 const STRETCH_MAX: Duration = Duration::from_micros(500);
 const WAIT_RATIO: Range<f64> = 0.1..0.5;
-/// With cores to spare, the period grows between these numbers of requests in flight on the node.
+/// Unless threads wait for cores, the period grows between these numbers of requests in flight on the node.
 const REQUESTS: Range<f64> = 40.0..140.0;
 /// The period begins to grow at the first demand, in cores, and is longest from the second. Both
 /// grow as the root of the number of shards: a larger node has more to spare, but one hot shard must
@@ -47,11 +56,23 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
 static IN_FLIGHT: AtomicUsize = AtomicUsize::new(0);
 static PERIOD_MICROS: AtomicU64 = AtomicU64::new(0);
+static IS_CROWDED: AtomicBool = AtomicBool::new(false);
 /// These three hold the bits of [`demand`], [`requests_in_flight`] and [`load_level`].
 static CORES_WANTED: AtomicU64 = AtomicU64::new(0);
 static MEAN_IN_FLIGHT: AtomicU64 = AtomicU64::new(0);
 static LOAD_LEVEL: AtomicU64 = AtomicU64::new(0);
 static DEMAND: Mutex<Option<Demand>> = Mutex::new(None);
+
+/// The node's recent load, apart from what the shards' threads measure themselves.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Workload {
+    /// Requests a second, for each shard.
+    pub request_rate: f64,
+    /// The share of its allowance of CPU that the process uses.
+    pub cpu_share: f64,
+    /// Whether the node talks with so many others that it holds their packets back.
+    pub holds_packets: bool,
+}
 
 /// How many cores the shards' threads have lately used and waited for, and with how many requests in flight.
 #[derive(Default)]
@@ -59,6 +80,7 @@ struct Demand {
     running: f64,
     waiting: f64,
     requests: f64,
+    workload: Workload,
     sampled: kore_model::Instant,
     unsampled: ThreadUsage,
 }
@@ -81,10 +103,24 @@ impl Demand {
         ramp(demand, CORES)
     }
 
+    /// How far the shards' threads wait for cores, from 0 to 1.
+    fn shortage(&self) -> f64 {
+        ramp(self.waiting / self.running.max(f64::EPSILON), WAIT_RATIO)
+    }
+
+    /// How crowded the node is, from 0 to 1.
+    fn crowding(&self) -> f64 {
+        let Workload { cpu_share, holds_packets, .. } = self.workload;
+        let at_limit = ramp(cpu_share, CPU_SHARE).max(holds_packets.into());
+        self.shortage().max(at_limit * ramp(self.requests, REQUESTS))
+    }
+
     fn period(&self, shards: usize) -> Duration {
-        let shortage = ramp(self.waiting / self.running.max(f64::EPSILON), WAIT_RATIO);
-        let usual = PERIOD_MAX.mul_f64(ramp(self.requests, REQUESTS).max(shortage));
-        (usual + STRETCH_MAX.mul_f64(shortage)).mul_f64(self.level(shards))
+        let fullness =
+            ramp(self.workload.request_rate, REQUEST_RATE) * ramp(self.requests, REQUESTS);
+        let crowded =
+            CROWDED_PERIOD.mul_f64(self.crowding()) + STRETCH_MAX.mul_f64(self.shortage());
+        FULL_PERIOD.mul_f64(fullness).max(crowded).mul_f64(self.level(shards))
     }
 }
 
@@ -107,6 +143,12 @@ pub fn record_usage(usage: ThreadUsage, shards: usize) {
     MEAN_IN_FLIGHT.store(demand.requests.to_bits(), Relaxed);
     LOAD_LEVEL.store(demand.level(shards).to_bits(), Relaxed);
     PERIOD_MICROS.store(demand.period(shards).as_micros() as u64, Relaxed);
+    IS_CROWDED.store(demand.crowding() > 0.5, Relaxed);
+}
+
+/// It takes effect at a shard's next tick.
+pub fn record_workload(workload: Workload) {
+    DEMAND.lock().get_or_insert_default().workload = workload;
 }
 
 /// The least time from the start of one iteration to the start of the next. It is zero unless a
@@ -119,7 +161,12 @@ pub fn period() -> Duration {
 /// The least time between two entries of a group, or two of its rounds of ReadIndex.
 pub fn round() -> Duration {
     let period = period();
-    period + period.min(ROUND_EXTRA)
+    if is_crowded() { period + period.min(ROUND_EXTRA) } else { Duration::ZERO }
+}
+
+/// Whether the node is short of cores or of packets.
+pub fn is_crowded() -> bool {
+    IS_CROWDED.load(Relaxed)
 }
 
 /// Sleeps for the rest of the period of the iteration that `began` then.
@@ -175,9 +222,9 @@ mod tests {
     use super::*;
 
     /// The period of a node whose shards have long used and waited for so many cores.
-    fn period_at(shards: usize, running: f64, waiting: f64, requests: usize) -> Duration {
-        let mut demand = Demand::default();
-        let [running, waiting] = [running, waiting].map(|cores| SAMPLE_PERIOD.mul_f64(cores));
+    fn period_at(shards: usize, cores: [f64; 2], requests: usize, workload: Workload) -> Duration {
+        let mut demand = Demand { workload, ..Demand::default() };
+        let [running, waiting] = cores.map(|cores| SAMPLE_PERIOD.mul_f64(cores));
         for sample in 1..200 {
             let now = kore_model::Instant(0) + SAMPLE_PERIOD * sample;
             demand.record(ThreadUsage { running, waiting }, requests, now);
@@ -185,15 +232,36 @@ mod tests {
         demand.period(shards)
     }
 
+    fn at_rate(request_rate: f64) -> Workload {
+        Workload { request_rate, ..Workload::default() }
+    }
+
     #[test]
-    fn a_node_is_paced_only_when_busy_and_most_when_its_threads_wait_for_cores() {
-        assert_eq!([period_at(1, 0.0, 0.0, 500), period_at(6, 0.6, 0.0, 500)], [Duration::ZERO; 2]);
-        assert_eq!([period_at(1, 0.7, 0.0, 500), period_at(6, 2.0, 0.0, 500)], [PERIOD_MAX; 2]);
-        assert!(period_at(1, 0.2, 0.4, 8) > 2 * PERIOD_MAX);
+    fn shards_with_cores_of_their_own_nap_only_near_their_capacity() {
+        let periods =
+            [6_000.0, 15_000.0, 30_000.0].map(|it| period_at(6, [5.7, 0.0], 500, at_rate(it)));
+        assert_eq!(periods, [Duration::ZERO, FULL_PERIOD / 2, FULL_PERIOD]);
+    }
+
+    #[test]
+    fn a_node_near_its_cpu_limit_or_with_many_peers_is_paced_at_any_rate() {
+        let near_limit = Workload { cpu_share: 0.9, ..at_rate(1_000.0) };
+        let wide = Workload { holds_packets: true, ..at_rate(1_000.0) };
+        assert_eq!(
+            [near_limit, wide].map(|it| period_at(3, [2.0, 0.0], 500, it)),
+            [CROWDED_PERIOD; 2]
+        );
+        assert_eq!(period_at(3, [0.3, 0.0], 500, wide), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_node_is_paced_most_when_its_threads_wait_for_cores() {
+        assert!(period_at(1, [0.2, 0.4], 8, at_rate(1_000.0)) > FULL_PERIOD);
     }
 
     #[test]
     fn a_few_clients_that_keep_a_node_busy_are_not_slowed_while_it_has_cores() {
-        assert_eq!(period_at(4, 3.0, 0.1, 20), Duration::ZERO);
+        let workload = Workload { cpu_share: 0.9, ..at_rate(30_000.0) };
+        assert_eq!(period_at(4, [3.0, 0.1], 20, workload), Duration::ZERO);
     }
 }

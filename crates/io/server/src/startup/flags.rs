@@ -252,6 +252,8 @@ pub struct ServerConfig {
     pub cores: usize,
     /// Whether one thread runs all the shards while that is enough.
     pub may_gather: bool,
+    /// The cores that the machine, or the container's limit on CPU, allows the process.
+    pub allowed_cores: usize,
     /// Whether busy shards choose cores of their own.
     pub claims_cores: bool,
     pub shard_cores: Vec<usize>,
@@ -380,6 +382,7 @@ impl ServeArgs {
                 .unwrap_or_else(|| RUNTIME_DIR.into()),
             shards,
             cores,
+            allowed_cores: all_cores,
             may_gather: min_threads == 1 && shards > 1,
             claims_cores: shard_cores.is_empty()
                 && shards * nodes_here <= most_cores
