@@ -28,6 +28,8 @@ struct Waiting {
     writers: Vec<WorkerId>,
     bytes: usize,
     repaired: bool,
+    /// Whether the flusher sleeps for want of chunks, and not until a time or the end of a sync.
+    awaits_chunks: bool,
     synced: Vec<FlushTask>,
 }
 
@@ -51,9 +53,12 @@ impl FlushQueue {
         waiting.writers.push(writer);
     }
 
-    /// Wakes the flusher. A thread calls this once for all that its workers wrote in an iteration.
+    /// Wakes the flusher, unless it could do nothing yet. A thread calls this once for all that its
+    /// workers wrote in an iteration.
     pub fn submit(&self) {
-        self.arrived.notify_one();
+        if std::mem::take(&mut self.waiting.lock().awaits_chunks) {
+            self.arrived.notify_one();
+        }
     }
 
     /// Has the log's damage marker cleared, once all that has been written so far is synced.
@@ -75,7 +80,9 @@ impl FlushQueue {
             if let Some(task) = waiting.synced.pop() {
                 return FlusherWork::Synced(task.into());
             }
-            match due.filter(|_| !waiting.chunks.is_empty() || waiting.repaired) {
+            let has_work = !waiting.chunks.is_empty() || waiting.repaired;
+            waiting.awaits_chunks = due.is_some() && !has_work;
+            match due.filter(|_| has_work) {
                 None => self.arrived.wait(&mut waiting),
                 Some(due) if Instant::now() < due => _ = self.arrived.wait_until(&mut waiting, due),
                 Some(_) => break,
