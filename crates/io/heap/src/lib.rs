@@ -51,8 +51,8 @@ pub fn use_small_pages() {
     PagePolicy::SmallPages.apply();
 }
 
-/// Selects huge pages and starts the prefaulter. It is for a process that expects to keep several
-/// cores busy, and to stay within `limit` bytes. Only the first call has an effect.
+/// Selects huge pages and starts the prefaulter. It is for a process that expects to keep a
+/// core busy, and to stay within `limit` bytes. Only the first call has an effect.
 pub fn start_prefaulter(limit: u64) -> io::Result<()> {
     static IS_STARTED: AtomicBool = AtomicBool::new(false);
     if limit >= LIMIT_MIN && !IS_STARTED.swap(true, Relaxed) {

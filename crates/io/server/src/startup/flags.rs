@@ -32,6 +32,8 @@ const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
 const HOT_PARTITION_RATE: u32 = 4000;
 /// By default a node leads at most this many Raft groups. More shards would mostly add packets.
 const SHARDS_MAX: usize = 16;
+/// A node's only shard visits all of its Raft groups in each iteration, and so is quicker with few.
+const RAFT_GROUPS_PER_LONE_SHARD: u32 = 6;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
 /// One Kafka transaction may stage one part in this many of the memory limit, through each node.
 const TRANSACTION_SHARE: u64 = 16;
@@ -105,7 +107,8 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DIR")]
     pub runtime_dir: Option<PathBuf>,
     /// The threads that run partitions and serve sockets [default: one for each of `--shard-cores`,
-    /// or else for seven cores in eight, and at most 16. Seeds on one host share three in four]
+    /// or else for seven cores in eight, and at most 16. Seeds on one host share three in four,
+    /// and each leaves one free]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
     /// With more than 1, each shard keeps its thread even while one would be enough for all
@@ -198,7 +201,8 @@ pub struct ServeArgs {
     #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub partitions: Option<u32>,
     /// How many Raft groups hold them. Fewer are faster, but the cluster needs one for each node that
-    /// is to lead [default: 48, or 3 for each node if that is more, and at most one for each partition]
+    /// is to lead [default: 48, or 3 for each node if that is more, and at most one for each partition.
+    /// Nodes of one shard that are all on one host get 6 for each node]
     #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub raft_groups: Option<u32>,
     /// Copies of each partition: 1, 3 or 5 [default: 3]
@@ -303,11 +307,24 @@ impl ServeArgs {
         };
         let partitions = given.partitions.unwrap_or(defaults.partitions);
         let nodes = self.nodes.or(file.nodes).unwrap_or(seeds.len() as u32).max(1);
+        let all_cores = available_parallelism().map_or(1, NonZero::get);
+        let most_cores = most_cores(all_cores);
+        let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
+        let listen = self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into());
+        let nodes_here = nodes_on_host(advertise.as_ref().unwrap_or(&listen), &seeds);
+        let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
+        let cores = shards.map_or(most_cores, NonZero::get);
+        let shards = shards.map_or(usual_shards(all_cores, nodes_here), NonZero::get);
+        let raft_groups = match ClusterSettings::usual_raft_groups(partitions, nodes) {
+            // A cluster on one small host is for trying Kore out, and will not grow.
+            usual if shards == 1 && nodes_here > 1 && nodes_here >= nodes as usize => {
+                usual.min(RAFT_GROUPS_PER_LONE_SHARD * nodes)
+            }
+            usual => usual,
+        };
         let settings = ClusterSettings {
             partitions,
-            raft_groups: given
-                .raft_groups
-                .or(Some(ClusterSettings::usual_raft_groups(partitions, nodes))),
+            raft_groups: given.raft_groups.or(Some(raft_groups)),
             replicas: given.replicas.unwrap_or(defaults.replicas),
             nodes,
             id_window: given.id_window.unwrap_or(defaults.id_window),
@@ -318,17 +335,6 @@ impl ServeArgs {
         if single_node == Some(true) && settings.nodes > 1 {
             return Err(Error::NotSingleNode { members: settings.nodes as usize });
         }
-        let all_cores = available_parallelism().map_or(1, NonZero::get);
-        let most_cores = (7 * all_cores / 8).max(1);
-        let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
-        let listen = self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into());
-        let nodes_here = nodes_on_host(advertise.as_ref().unwrap_or(&listen), &seeds);
-        let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
-        let cores = shards.map_or(most_cores, NonZero::get);
-        // Each node on a host brings its own flusher and other threads. See `journal/fewer-shards.md`.
-        let share =
-            if nodes_here > 1 { (3 * all_cores).div_ceil(4) / nodes_here } else { most_cores };
-        let shards = shards.map_or(share.clamp(1, SHARDS_MAX), NonZero::get);
         let min_threads = self.min_threads.or(file.min_threads).map(NonZero::get);
         let min_threads = min_threads.unwrap_or(if shard_cores.is_empty() { 1 } else { shards });
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
@@ -492,9 +498,41 @@ fn nodes_on_host(address: &str, seeds: &[String]) -> usize {
     seeds.iter().filter(|seed| host(seed) == host(address)).count().max(1)
 }
 
+/// The most cores that shards may fill.
+fn most_cores(all_cores: usize) -> usize {
+    (7 * all_cores / 8).max(1)
+}
+
+/// Each node on a host brings its own flusher and other threads, which need at least a core. See
+/// `journal/fewer-shards.md`.
+fn usual_shards(all_cores: usize, nodes_here: usize) -> usize {
+    let share = match nodes_here {
+        1 => most_cores(all_cores),
+        _ => (3 * all_cores).div_ceil(4) / nodes_here,
+    };
+    share.min((all_cores / nodes_here).saturating_sub(1)).clamp(1, SHARDS_MAX)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_node_keeps_a_core_free_of_shards_if_it_has_two() {
+        assert_eq!([1, 2, 4, 8, 64].map(|cores| usual_shards(cores, 1)), [1, 1, 3, 7, 16]);
+        assert_eq!([2, 8, 12, 19, 32].map(|cores| usual_shards(cores, 3)), [1, 1, 3, 5, 8]);
+    }
+
+    #[test]
+    fn only_a_cluster_of_lone_shards_on_one_host_gets_too_few_groups_for_forty_nodes() {
+        let groups = |shards: usize, seeds: &str| {
+            let file = format!("shards = {shards}\nadvertise = 'a:1'\nseeds = [{seeds}]");
+            resolve(ServeArgs::default(), &file).unwrap().settings.raft_groups.unwrap()
+        };
+        assert_eq!([1, 2].map(|shards| groups(shards, "'a:1', 'a:2', 'a:3'")), [18, 48]);
+        let elsewhere = ["'a:1', 'b:1', 'c:1'", "'a:1', 'a:2', 'c:1'", "'a:1'"];
+        assert_eq!(elsewhere.map(|seeds| groups(1, seeds)), [48; 3]);
+    }
 
     #[test]
     fn only_seeds_on_the_same_host_share_its_cores() {
