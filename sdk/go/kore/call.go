@@ -142,7 +142,20 @@ func (c *call) run() (result, error) {
 			continue
 		}
 		c.hasTurn, c.lastSent = false, now
+		var confirmation *confirmation
+		if c.isGet && c.copies == 0 && p.confirmer.hasSpareCapacity.Load() {
+			confirmation = router.askFollowers(g, node, now, c.deadline)
+			options.isUnconfirmed = confirmation != nil
+		}
 		r, refusal := c.send(p, g, now, options)
+		if read := r.response.GetUnconfirmed(); read != nil && confirmation != nil {
+			if confirmation.confirms(read, c.ctx.Done()) {
+				return result{isRead: true, row: rowFrom(read.Read.Row)}, nil
+			}
+			// The next copy leaves that to the leader, who may be another by now.
+			router.refreshFor(g)
+			continue
+		}
 		if refusal == nil && r.lost == "" {
 			if r.lost, refusal = c.interpret(r.response, node, g, options); refusal == nil && r.lost == "" {
 				return r, nil

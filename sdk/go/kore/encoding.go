@@ -24,6 +24,8 @@ type callOptions struct {
 	coordinator group
 	// ticket is 0 unless a share limits the call.
 	ticket uint32
+	// isUnconfirmed is set for a get that the client will confirm itself.
+	isUnconfirmed bool
 }
 
 func (o callOptions) timeoutMs() uint32 { return uint32(min(max(o.timeout.Milliseconds(), 1), 60_000)) }
@@ -55,6 +57,9 @@ func appendCall(out []byte, correlationID uint64, options callOptions, body []by
 	e.varint(2, 1)
 	if options.coordinator != noGroup {
 		e.varint(3, uint64(options.coordinator))
+	}
+	if options.isUnconfirmed {
+		e.varint(4, 1)
 	}
 	if options.ticket != 0 {
 		e.varint(7, uint64(options.ticket))

@@ -121,6 +121,7 @@ func (r *router) check(sentTo *node, a *attempt, now time.Duration) Reason {
 	switch {
 	case now >= a.deadline:
 		return TimedOut
+	case a.group == noGroup:
 	case leader != nil && leader != sentTo:
 		return Interrupted
 	case leader == nil || now-a.due >= overdueAfter:

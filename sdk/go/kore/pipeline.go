@@ -28,7 +28,8 @@ const (
 type pipeline struct {
 	socket net.Conn
 	// wake tells the writer of unsent bytes, or that the pipeline has closed.
-	wake chan struct{}
+	wake      chan struct{}
+	confirmer confirmer
 
 	mu                sync.Mutex
 	isClosed          bool
@@ -57,6 +58,7 @@ type queuedMessage struct {
 
 // attempt is one copy of a request, in flight. Its times are readings of [monotonic].
 type attempt struct {
+	// group is noGroup for a question that is not for a leader.
 	group group
 	// due is from when a response is expected. Only a long poll's is later than its sending.
 	due      time.Duration
@@ -213,6 +215,9 @@ func (p *pipeline) read(heard func(), learn func(*korepb.CallResponse)) error {
 			return err
 		}
 		if r.response != nil {
+			if hasSpare := r.response.HasSpareCapacity; hasSpare != nil {
+				p.confirmer.hasSpareCapacity.Store(*hasSpare)
+			}
 			learn(r.response)
 		}
 		p.finish(correlationID, r)

@@ -8,6 +8,7 @@
 import { randomBytes } from "node:crypto";
 import { type ClusterMap, CONTROL } from "./cluster-map.js";
 import { caseOf, encodeCall, FRAME_BYTES_MAX, refusalOf, unknownReason } from "./codec.js";
+import { Confirmation } from "./confirmation.js";
 import {
   expected,
   hasReason,
@@ -181,9 +182,17 @@ class Call {
         await this.#prepareRetry(new NotAttemptedError("busy", "the connection is stalled", true));
         continue;
       }
-      const result = await this.#send(node.pipeline, group, now);
+      const isFirstGet = this.request.get && this.#copies === 1;
+      const confirmation = isFirstGet && Confirmation.begin(router, node, group, now, this.#deadline);
+      const result = await this.#send(node.pipeline, group, now, Boolean(confirmation));
       if (typeof result === "string") {
         await this.#prepareRetry(result);
+        continue;
+      }
+      if (confirmation && result.unconfirmed) {
+        if (await confirmation.confirms(result.unconfirmed)) return { ...result, read: result.unconfirmed.read };
+        // The next copy leaves that to the leader, who may be another by now.
+        router.requestRefresh(group);
         continue;
       }
       const failure = this.#failureIn(result, node.id, group);
@@ -196,7 +205,12 @@ class Call {
     return this.#router.shares.of(now, this.#router.map, this.#home, this.request);
   }
 
-  #send(pipeline: Pipeline, group: number, now: number): Promise<pb.CallResponse | UnknownReason> {
+  #send(
+    pipeline: Pipeline,
+    group: number,
+    now: number,
+    unconfirmed: boolean,
+  ): Promise<pb.CallResponse | UnknownReason> {
     const { holdMs = 0, signal } = this.options;
     const timeoutMs = Math.max(Math.floor(Math.min(this.#deadline - now, 60_000) * 0.9), 1);
     const withOwnOptions = this.request.group ?? this.request.alterCluster;
@@ -219,6 +233,7 @@ class Call {
           ends: now + timeoutMs,
           deadline: this.#deadline,
           ticket: this.#ticket,
+          unconfirmed,
           resolve,
         },
         now,

@@ -47,8 +47,14 @@ export function encodeCall(call: Partial<pb.Call>): Uint8Array {
 }
 
 /** The start of a call's frame. The body that follows has only the request, and Protobuf merges the two. */
-export function callHead(correlationId: number, timeoutMs: number, bodyBytes: number, ticket = 0): Buffer {
-  const options = { timeoutMs, direct: true, unconfirmed: false, ticket };
+export function callHead(
+  correlationId: number,
+  timeoutMs: number,
+  bodyBytes: number,
+  ticket = 0,
+  unconfirmed = false,
+): Buffer {
+  const options = { timeoutMs, direct: true, unconfirmed, ticket };
   return frame(encodeCall({ correlationId: BigInt(correlationId), options }), bodyBytes);
 }
 

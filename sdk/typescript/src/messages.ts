@@ -1,7 +1,7 @@
 /** The protocol's messages, which `npm run build` generates from `proto/`. */
 
 export { Batch, Condition, Key, KeyCondition, OffsetCommit, RequestId } from "./generated/kore/v1/batch.js";
-export { Call, CallResponse } from "./generated/kore/v1/call.js";
+export { Call, CallResponse, TermReport, UnconfirmedRead } from "./generated/kore/v1/call.js";
 export {
   AlterClusterRequest,
   ClusterDescription,

@@ -76,11 +76,12 @@ export class Monitor {
 
   /** Gives up the copies that have timed out or have another leader. Slowness alone is no reason. */
   #reviewCalls(node: Node, pipeline: Pipeline, now: number): void {
-    for (const [id, attempt] of pipeline.inFlight) {
-      const leader = this.#router.leader(attempt.group);
-      if (now >= attempt.deadline) pipeline.finish(id, "timed_out");
-      else if (leader && leader !== node) pipeline.finish(id, "interrupted");
-      else if (!leader || now - attempt.due >= OVERDUE_AFTER) this.#router.requestRefresh(attempt.group);
+    for (const [id, { group, due, deadline }] of pipeline.inFlight) {
+      if (now >= deadline) pipeline.finish(id, "timed_out");
+      if (now >= deadline || group === undefined) continue;
+      const leader = this.#router.leader(group);
+      if (leader && leader !== node) pipeline.finish(id, "interrupted");
+      else if (!leader || now - due >= OVERDUE_AFTER) this.#router.requestRefresh(group);
     }
   }
 

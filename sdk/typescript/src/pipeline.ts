@@ -16,7 +16,8 @@ const UNSENT_BYTES_MAX = 64 << 20;
 
 /** One copy of a request. */
 export interface Attempt {
-  group: number;
+  /** A question that is not for a leader has none. */
+  group?: number;
   body: Uint8Array;
   /** From when a response is expected. Only a long poll's is later than its sending. */
   due: number;
@@ -25,12 +26,18 @@ export interface Attempt {
   deadline: number;
   /** It is 0 unless a share limits the call. */
   ticket: number;
+  /** Set for a get that the client will confirm itself. */
+  unconfirmed?: boolean;
   /** Takes the response, or else the reason why none came. */
   resolve: (result: CallResponse | UnknownReason) => void;
 }
 
 export class Pipeline {
   readonly inFlight = new Map<number, Attempt>();
+  /** Whether the node invites gets in one round trip. The next two say how it has served as their follower. */
+  hasSpareCapacity = false;
+  failedConfirmations = 0;
+  excludedUntil = 0;
   readonly #unsent = new Map<number, Attempt>();
   #unsentBytes = 0;
   #lastId = 0;
@@ -44,6 +51,7 @@ export class Pipeline {
   ) {
     connection.onFrame = (message) => {
       const response = CallResponse.decode(message);
+      this.hasSpareCapacity = response.hasSpareCapacity ?? this.hasSpareCapacity;
       if (!this.finish(Number(response.correlationId), response)) learn(response);
     };
     connection.socket.on("drain", () => this.#flush());
@@ -84,12 +92,12 @@ export class Pipeline {
     const { socket } = this.connection;
     const now = monotonic();
     socket.cork();
-    for (const [id, { body, ends, ticket }] of this.#unsent) {
+    for (const [id, { body, ends, ticket, unconfirmed }] of this.#unsent) {
       if (socket.writableNeedDrain) break;
       this.#unsent.delete(id);
       this.#unsentBytes -= body.length;
       if (ends <= now) continue;
-      socket.write(callHead(id, Math.max(Math.floor(ends - now), 1), body.length, ticket));
+      socket.write(callHead(id, Math.max(Math.floor(ends - now), 1), body.length, ticket, unconfirmed));
       socket.write(body);
     }
     socket.uncork();

@@ -13,6 +13,7 @@ from time import monotonic
 
 from ._cluster_map import CONTROL, ClusterMap
 from ._codec import FRAME_BYTES_MAX, refusal_of, unknown_reason
+from ._confirmation import Confirmation
 from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, is_outage, unexpected_response
 from ._pipeline import Attempt, Pipeline
 from ._repeats import RepeatPacer
@@ -148,8 +149,16 @@ class _Call:
                     self.last_refusal = NotAttemptedError(Reason.BUSY, "too many calls are repeated", retryable=True)
                 continue
             has_turn, self.last_sent = False, now
-            result = await self._send(node.pipeline, group, now)
+            is_first_get = self.kind == "get" and not self.copies
+            confirmation = Confirmation.begin(router, node, group, now, self.deadline) if is_first_get else None
+            result = await self._send(node.pipeline, group, now, confirmation is not None)
             if isinstance(result, CallResponse):
+                if confirmation and result.HasField("unconfirmed"):
+                    if await confirmation.confirms(result.unconfirmed):
+                        return CallResponse(read=result.unconfirmed.read)
+                    # The next copy leaves that to the leader, who may be another by now.
+                    router.request_refresh(group)
+                    continue
                 failure = self._failure_in(result, node.id, group)
                 if failure is None:
                     return result
@@ -159,7 +168,9 @@ class _Call:
     def _share(self, now: float) -> int:
         return self.router.shares.of(now, self.router.map, self.home, self.request)
 
-    async def _send(self, pipeline: Pipeline, group: int, now: float) -> CallResponse | Reason | NotAttemptedError:
+    async def _send(
+        self, pipeline: Pipeline, group: int, now: float, unconfirmed: bool
+    ) -> CallResponse | Reason | NotAttemptedError:
         timeout_ms = max(int(min(self.deadline - now, 60) * 900), 1)
         if self.kind in ("group", "alter_cluster"):
             options = getattr(self.request, self.kind).options
@@ -172,7 +183,7 @@ class _Call:
         if pipeline.is_full():
             return NotAttemptedError(Reason.BUSY, "the connection is stalled", retryable=True)
         attempt = Attempt(group, now + self.hold, self.deadline, self.router.loop.create_future())
-        correlation_id = pipeline.send(attempt, now, timeout_ms, body, self.ticket)
+        correlation_id = pipeline.send(attempt, now, timeout_ms, body, self.ticket, unconfirmed)
         self.router.has_work.notify()
         try:
             return await attempt.result

@@ -27,7 +27,7 @@ def frame(message: bytes) -> bytes:
     return len(message).to_bytes(4) + message
 
 
-def call_frame(correlation_id: int, timeout_ms: int, body: bytes, ticket: int = 0) -> bytes:
+def call_frame(correlation_id: int, timeout_ms: int, body: bytes, ticket: int = 0, unconfirmed: bool = False) -> bytes:
     """`body` is a `Call` with only its request. Protobuf merges it with the fields before it."""
     head = Call()
     head.correlation_id = correlation_id
@@ -35,6 +35,8 @@ def call_frame(correlation_id: int, timeout_ms: int, body: bytes, ticket: int = 
     options.timeout_ms = timeout_ms
     options.direct = True
     options.ticket = ticket
+    if unconfirmed:
+        options.unconfirmed = True
     return frame(head.SerializeToString() + body)
 
 

@@ -74,10 +74,11 @@ class Monitor:
     def _review_calls(self, node: Node, pipeline: Pipeline, now: float) -> None:
         """Gives up the copies that have timed out or have another leader. Slowness alone is no reason."""
         for correlation_id, attempt in list(pipeline.in_flight.items()):
-            leader = self._router.leader(attempt.group)
             if now >= attempt.deadline:
                 pipeline.finish(correlation_id, Reason.TIMED_OUT)
-            elif leader is not None and leader is not node:
+            elif attempt.group is None:
+                continue
+            elif (leader := self._router.leader(attempt.group)) is not None and leader is not node:
                 pipeline.finish(correlation_id, Reason.INTERRUPTED)
             elif leader is None or now - attempt.due >= _OVERDUE_AFTER:
                 self._router.request_refresh(attempt.group)

@@ -32,7 +32,8 @@ def describe_frame(known_version: int) -> bytes:
 class Attempt:
     """One copy of a request. Its result is a response, or else the reason why none came."""
 
-    group: int
+    group: int | None
+    """None for a question that is not for a leader."""
     due: float
     """From when a response is expected. Only a long poll's is later than its sending."""
     deadline: float
@@ -44,11 +45,15 @@ class Pipeline:
         """`learn` gets each response that answers no copy."""
         self.connection = connection
         self.in_flight: dict[int, Attempt] = {}
+        # Whether the node invites gets in one round trip, and how it has served as their follower.
+        self.has_spare_capacity = False
+        self.failed_confirmations, self.excluded_until = 0, 0.0
         self._learn = learn
         self._loop = asyncio.get_running_loop()
         self._last_id = 0
-        # Each is a call's body, its correlation ID, the end of its timeout and its ticket, or a whole frame and zeros.
-        self._unsent: deque[tuple[bytes, int, float, int]] = deque()
+        # Each is a call's body, its correlation ID, the end of its timeout, its ticket and whether it is unconfirmed,
+        # or a whole frame and zeros.
+        self._unsent: deque[tuple[bytes, int, float, int, bool]] = deque()
         self._unsent_bytes = 0
         # When the first call since the node last sent anything was made. It outlives that call, so that
         # calls with short timeouts still show a silence.
@@ -59,31 +64,36 @@ class Pipeline:
     def is_full(self) -> bool:
         return self._unsent_bytes > _UNSENT_BYTES_MAX
 
-    def send(self, attempt: Attempt, now: float, timeout_ms: int, body: bytes, ticket: int) -> int:
+    def send(
+        self, attempt: Attempt, now: float, timeout_ms: int, body: bytes, ticket: int, unconfirmed: bool = False
+    ) -> int:
         if attempt.due == now and self._due_since <= self.connection.last_heard:
             self._due_since = now
         self._last_id += 1
-        self.write(body, self._last_id, now + timeout_ms / 1000, ticket)
+        self.write(body, self._last_id, now + timeout_ms / 1000, ticket, unconfirmed)
         self.in_flight[self._last_id] = attempt
         return self._last_id
 
-    def write(self, data: bytes, correlation_id: int = 0, ends: float = 0, ticket: int = 0) -> None:
+    def write(
+        self, data: bytes, correlation_id: int = 0, ends: float = 0, ticket: int = 0, unconfirmed: bool = False
+    ) -> None:
         """All the calls of one turn of the event loop share a system call."""
         if not self._unsent:
             self._loop.call_soon(self._flush)
-        self._unsent.append((data, correlation_id, ends, ticket))
+        self._unsent.append((data, correlation_id, ends, ticket, unconfirmed))
         self._unsent_bytes += len(data)
 
     def _flush(self) -> None:
         while self._unsent and self.connection.is_writable and self.connection.failure is None:
             frames, size, now = [], 0, monotonic()
             while self._unsent and size < _WRITE_BYTES:
-                data, correlation_id, ends, ticket = self._unsent.popleft()
+                data, correlation_id, ends, ticket, unconfirmed = self._unsent.popleft()
                 size += len(data)
                 if not correlation_id:
                     frames.append(data)
                 elif ends > now:
-                    frames.append(call_frame(correlation_id, max(int((ends - now) * 1000), 1), data, ticket))
+                    timeout_ms = max(int((ends - now) * 1000), 1)
+                    frames.append(call_frame(correlation_id, timeout_ms, data, ticket, unconfirmed))
             self._unsent_bytes -= size
             self.connection.transport.write(b"".join(frames))
 
@@ -95,6 +105,8 @@ class Pipeline:
 
     def _receive(self, message: bytes) -> None:
         response = CallResponse.FromString(message)
+        if response.HasField("has_spare_capacity"):
+            self.has_spare_capacity = response.has_spare_capacity
         if not self.finish(response.correlation_id, response):
             self._learn(response)
 

@@ -3,6 +3,7 @@
 
 mod cases;
 mod fast_clock;
+mod fast_gets;
 mod faults;
 mod late_copy;
 mod late_retries;
@@ -117,6 +118,7 @@ impl Args {
         }
         resets::run(&self.libraries).await?;
         shares::run(&self.libraries).await?;
+        fast_gets::run(&self.libraries).await?;
         if self.scripted {
             return Ok(());
         }

@@ -23,6 +23,8 @@ use crate::driver::{Access, Driver, Library};
 
 /// Each leads one Raft group.
 pub const NODES: u32 = 12;
+/// The partition of all gets that [`FastGets`] answers.
+pub const CONFIRMED_PARTITION: PartitionId = PartitionId(0);
 
 pub struct ScriptedCluster {
     map: Arc<ClusterMap>,
@@ -35,6 +37,20 @@ pub struct ScriptedCluster {
     pub answers: Mutex<Vec<Response>>,
     /// The ticket of each get and batch that has come.
     pub tickets: Mutex<Vec<Option<Ticket>>>,
+    /// While this is set, the nodes invite gets in one round trip.
+    pub fast_gets: Mutex<Option<FastGets>>,
+}
+
+/// Gives the node's response, if any, in a get of the partition whose replicas are these.
+pub type Reply = fn(node: NodeId, replicas: &[NodeId]) -> Option<Response>;
+
+/// How the leader and the followers respond to a get that its client confirms.
+#[derive(Clone, Copy)]
+pub struct FastGets {
+    pub leader: Reply,
+    pub follower: Reply,
+    /// How many such gets have come.
+    pub count: usize,
 }
 
 /// Runs the case for each library, on a cluster of its own.
@@ -78,6 +94,7 @@ impl ScriptedCluster {
             shares: <_>::default(),
             answers: <_>::default(),
             tickets: <_>::default(),
+            fast_gets: <_>::default(),
         });
         for (listener, node) in listeners.into_iter().zip((1..).map(NodeId)) {
             let cluster = cluster.clone();
@@ -105,6 +122,10 @@ impl ScriptedCluster {
         };
         let keys = (0_u64..).map(|it| it.to_string()).filter(is_there);
         keys.map(|key| Key { table: "orders".into(), key, routing_key: None })
+    }
+
+    fn replicas(&self, partition: PartitionId) -> &[NodeId] {
+        &self.map.placement(self.map.group_of(partition)).expect("all are placed").replicas
     }
 
     fn answer(&self, request: &Request) -> Response {
@@ -150,24 +171,42 @@ impl ScriptedCluster {
         read_opening(&mut socket).await?;
         let (mut calls, mut responses) = framed::split::<pb::Call, pb::CallResponse>(socket);
         while let Some(call) = calls.next().await {
-            match call?.into() {
+            let has_spare_capacity = Some(self.fast_gets.lock().is_some());
+            let (correlation_id, response) = match call?.into() {
                 PipelineRequest::Describe { correlation_id, .. } => {
                     let description = Box::new(self.describe(node));
                     let response = Some(pb::call_response::Response::Description(description));
-                    responses
-                        .send(pb::CallResponse { correlation_id, response, ..<_>::default() })
-                        .await?;
+                    let response = pb::CallResponse { correlation_id, response, ..<_>::default() };
+                    responses.send(pb::CallResponse { has_spare_capacity, ..response }).await?;
+                    continue;
+                }
+                PipelineRequest::Term { correlation_id, partition } => {
+                    let script = *self.fast_gets.lock();
+                    (
+                        correlation_id,
+                        script.and_then(|it| (it.follower)(node, self.replicas(partition))),
+                    )
+                }
+                PipelineRequest::Call(call) if call.options.unconfirmed => {
+                    let script = self.fast_gets.lock().as_mut().map(|it| {
+                        it.count += 1;
+                        it.leader
+                    });
+                    let replicas = self.replicas(CONFIRMED_PARTITION);
+                    (call.correlation_id, script.and_then(|leader| leader(node, replicas)))
                 }
                 PipelineRequest::Call(call) => {
                     self.tickets.lock().push(call.options.ticket);
                     let (response, mut shares) = (self.answer(&call.request), Vec::new());
                     framed::put_shares(self.shares.lock().clone(), &mut shares);
                     responses.get_mut().write_all(&shares).await?;
-                    let correlation_id = call.correlation_id;
-                    let response = CallResponse { correlation_id, generated_id: None, response };
-                    responses.send(response.into()).await?;
+                    (call.correlation_id, Some(response))
                 }
-                _ => {}
+                _ => continue,
+            };
+            if let Some(response) = response {
+                let response = CallResponse { correlation_id, generated_id: None, response }.into();
+                responses.send(pb::CallResponse { has_spare_capacity, ..response }).await?;
             }
         }
         Ok(())

@@ -3,6 +3,7 @@ package dev.kore.client;
 import dev.kore.proto.v1.CallOptions;
 import dev.kore.proto.v1.CallResponse;
 import dev.kore.proto.v1.NotAttempted;
+import dev.kore.proto.v1.ReadResult;
 import dev.kore.proto.v1.UnknownOutcome;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
  *   <li>Once any copy may have run, only a final response settles it. Any other ending is unknown.
  * </ul>
  */
-abstract class Call<T> {
+abstract class Call<T> implements Pipeline.Receiver {
   /** Completes a future on the thread that ends the call. */
   static final Executor DIRECT = Runnable::run;
 
@@ -84,6 +85,9 @@ abstract class Call<T> {
   /** It is 0 until a share limits the call. */
   private int ticket;
 
+  /** It is null unless the copy in flight is a get that the client confirms itself. */
+  private Confirmation confirmation;
+
   Call(Router router) {
     this.router = router;
   }
@@ -109,6 +113,10 @@ abstract class Call<T> {
    * the last was invalid.
    */
   boolean isRepeatable() {
+    return false;
+  }
+
+  boolean isGet() {
     return false;
   }
 
@@ -241,6 +249,9 @@ abstract class Call<T> {
     }
     hasTurn = false;
     lastSent = now;
+    boolean isInvited = copies == 0 && pipeline.confirmer.hasSpareCapacity && isGet();
+    confirmation = isInvited ? Confirmation.begin(router, leader, group, now, deadline) : null;
+    options.setUnconfirmed(confirmation != null);
     copies++;
     sentTo = leader.id;
     sentFor = group;
@@ -289,8 +300,12 @@ abstract class Call<T> {
     attempt();
   }
 
-  final void onResponse(CallResponse response) {
-    if (response.hasUnknown()) {
+  @Override
+  public final void onResponse(CallResponse response) {
+    if (response.hasUnconfirmed() && confirmation != null) {
+      var read = response.getUnconfirmed();
+      confirmation.confirm(read, isConfirmed -> onVerdict(read.getRead(), isConfirmed));
+    } else if (response.hasUnknown()) {
       onLost(reasonOf(response.getUnknown()));
     } else if (response.hasNotAttempted()) {
       onRefusal(response.getNotAttempted());
@@ -316,6 +331,16 @@ abstract class Call<T> {
     }
   }
 
+  private void onVerdict(ReadResult read, boolean isConfirmed) {
+    if (isConfirmed) {
+      onResponse(CallResponse.newBuilder().setRead(read).build());
+    } else {
+      // The next copy leaves that to the leader, who may be another by now.
+      router.requestRefresh(sentFor);
+      attempt();
+    }
+  }
+
   static Reason reasonOf(UnknownOutcome outcome) {
     return switch (outcome) {
       case UNKNOWN_OUTCOME_INTERRUPTED -> Reason.INTERRUPTED;
@@ -324,8 +349,8 @@ abstract class Call<T> {
     };
   }
 
-  /** Handles a copy that may have run. */
-  final void onLost(Reason reason) {
+  @Override
+  public final void onLost(Reason reason) {
     unknown = reason;
     if (reason == Reason.TOO_OLD) {
       router.requestRefresh(ClusterMap.CONTROL);

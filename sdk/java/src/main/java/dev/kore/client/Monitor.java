@@ -134,6 +134,9 @@ final class Monitor {
     if (now >= copy.deadline()) {
       return Reason.TIMED_OUT;
     }
+    if (copy.group() == ClusterMap.NO_GROUP) {
+      return null;
+    }
     Node leader = router.leader(copy.group());
     if (leader != null && leader != sentTo) {
       return Reason.INTERRUPTED;

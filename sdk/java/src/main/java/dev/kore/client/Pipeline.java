@@ -23,23 +23,32 @@ final class Pipeline {
   /** Bounds the calls that wait for a stalled socket. Further calls are busy. */
   private static final int UNSENT_BYTES_MAX = 64 << 20;
 
+  /** Learns how a copy has ended. */
+  interface Receiver {
+    void onResponse(CallResponse response);
+
+    /** The copy may have run. */
+    void onLost(Reason reason);
+  }
+
   /**
    * One copy of a request, in flight.
    *
+   * @param group {@code NO_GROUP} for a question that is not for a leader
    * @param due from when a response is expected; only a long poll's is later than its sending
    */
-  record Copy(Call<?> call, int group, long due, long deadline) {}
+  record Copy(Receiver receiver, int group, long due, long deadline) {}
 
   /**
    * A message that has yet to be written.
    *
-   * @param call null if the message has no timeout
+   * @param call null for a request to describe
    */
   private record Queued(byte[] frame, dev.kore.proto.v1.Call call, long since) {
     /** Returns the frame to write now, which is empty if the call has no time left. */
     byte[] frameAt(long now) {
       long waitedMs = (now - since) / Time.MS;
-      if (call == null || waitedMs <= 0) {
+      if (call == null || call.hasTermOfPartition() || waitedMs <= 0) {
         return frame;
       }
       var shorter = call.toBuilder();
@@ -56,6 +65,8 @@ final class Pipeline {
       return Connection.frame(shorter.build());
     }
   }
+
+  final Confirmation.Confirmer confirmer = new Confirmation.Confirmer();
 
   private final Connection connection;
   private final Executor background;
@@ -129,7 +140,7 @@ final class Pipeline {
       Reason lost = check.apply(copy);
       if (lost != null) {
         copies.remove();
-        background.execute(() -> copy.call.onLost(lost));
+        background.execute(() -> copy.receiver.onLost(lost));
       }
     }
     return silentSince;
@@ -159,13 +170,16 @@ final class Pipeline {
     writer.start();
     while (true) {
       var response = CallResponse.parseFrom(connection.read());
+      if (response.hasHasSpareCapacity()) {
+        confirmer.hasSpareCapacity = response.getHasSpareCapacity();
+      }
       learn.accept(response);
       Copy copy;
       synchronized (this) {
         copy = inFlight.remove(response.getCorrelationId());
       }
       if (copy != null) {
-        copy.call.onResponse(response);
+        copy.receiver.onResponse(response);
       }
     }
   }

@@ -88,6 +88,11 @@ final class Query<T> extends Call<T> {
   }
 
   @Override
+  boolean isGet() {
+    return request(CallOptions.getDefaultInstance()).hasGet();
+  }
+
+  @Override
   long digest() {
     var call = request(CallOptions.getDefaultInstance());
     return call.hasGet() ? call.getGet().hashCode() : RepeatPacer.NO_DIGEST;
