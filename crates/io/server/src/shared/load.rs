@@ -65,6 +65,7 @@ pub struct NodeLoad {
     /// The cores that the machine or the container allows the process.
     cores: usize,
     has_spare_capacity: AtomicBool,
+    saves_round_trips: AtomicBool,
     is_network_slow: AtomicBool,
     holds_packets: AtomicBool,
     is_short_of_packets: AtomicBool,
@@ -106,6 +107,11 @@ impl NodeLoad {
             FastGets::On => true,
             FastGets::Off => false,
         }
+    }
+
+    /// Whether the network is slow and the shards have room, so that a round trip is dearer than CPU.
+    pub fn saves_round_trips(&self) -> bool {
+        self.saves_round_trips.load(Relaxed)
     }
 
     /// Records the round trip to the nearest neighbour, and how far packets are the node's main cost.
@@ -167,25 +173,21 @@ impl LoadSampler {
             holds_packets: load.holds_packets.load(Relaxed),
         };
         pacing::record_workload(workload);
-        let has_spare = self.has_spare_capacity(load, workload, pacing::is_crowded());
-        load.has_spare_capacity.store(has_spare, Relaxed);
-    }
-
-    fn has_spare_capacity(
-        &mut self,
-        load: &NodeLoad,
-        workload: Workload,
-        is_crowded: bool,
-    ) -> bool {
         let cores = load.cores.clamp(1, CORES_MAX) as f64;
         self.is_busy =
             is_busy(self.is_busy, load.packets_per_second() as f64 / cores, self.cpu / cores);
-        let Range { start, end } = ROOMY_REQUEST_RATE;
-        self.is_full = workload.request_rate > if self.is_full { start } else { end };
         // A node that shares its cores is paced long before it has used its own share of them.
         let is_light = !self.is_busy && load.level() < 1.0;
-        let has_room = !(self.is_full || is_crowded || workload.holds_packets);
-        is_light || has_room && load.is_network_slow.load(Relaxed)
+        let saves_round_trips =
+            self.has_room(workload, pacing::is_crowded()) && load.is_network_slow.load(Relaxed);
+        load.saves_round_trips.store(saves_round_trips, Relaxed);
+        load.has_spare_capacity.store(is_light || saves_round_trips, Relaxed);
+    }
+
+    fn has_room(&mut self, workload: Workload, is_crowded: bool) -> bool {
+        let Range { start, end } = ROOMY_REQUEST_RATE;
+        self.is_full = workload.request_rate > if self.is_full { start } else { end };
+        !(self.is_full || is_crowded || workload.holds_packets)
     }
 }
 
@@ -232,19 +234,16 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_node_invites_fast_gets_only_on_a_slow_network_and_while_it_has_room() {
-        let (load, mut sampler) = (NodeLoad::new(FastGets::Auto, 6, 8), LoadSampler::start());
-        sampler.cpu = 6.0;
-        let mut invites = |round_trip, request_rate, holds_packets, is_crowded| {
-            load.set_network(round_trip, PacketPressure::None);
-            let workload = Workload { request_rate, holds_packets, cpu_share: 0.0 };
-            sampler.has_spare_capacity(&load, workload, is_crowded)
+    fn shards_have_room_at_low_rates_unless_cores_or_packets_are_short() {
+        let mut sampler = LoadSampler::start();
+        let mut has_room = |request_rate, holds_packets, is_crowded| {
+            sampler.has_room(Workload { request_rate, holds_packets, cpu_share: 0.0 }, is_crowded)
         };
         let rates = [6_000.0, 8_000.0, 9_000.0, 8_000.0, 6_000.0];
-        let by_rate = rates.map(|rate| invites(SLOW_ROUND_TRIP, rate, false, false));
-        assert_eq!(by_rate, [true, true, false, false, true]);
-        assert!(!invites(SLOW_ROUND_TRIP / 2, 6_000.0, false, false));
-        assert!(!invites(SLOW_ROUND_TRIP, 6_000.0, true, false));
-        assert!(!invites(SLOW_ROUND_TRIP, 6_000.0, false, true));
+        assert_eq!(
+            rates.map(|rate| has_room(rate, false, false)),
+            [true, true, false, false, true]
+        );
+        assert!(!has_room(6_000.0, true, false) && !has_room(6_000.0, false, true));
     }
 }
