@@ -80,6 +80,10 @@ const CORES_PER_CLIENTS_THREAD: usize = 4;
 /// A new log's first segment is preallocated, or a full disk would stop the log there, short of the
 /// room that it owns in the next. It is small, so that it does not delay the start.
 const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
+/// Huge pages and their prefaulted reserve take about 170 MiB. A node with fewer cores than this needs
+/// that memory more than the speed, unless it has this much.
+const PREFAULT_CORES_MIN: usize = 3;
+const PREFAULT_MEMORY_AMPLE: u64 = 6 << 30;
 /// They sign uploads and verify downloads, at about a gigabyte a second each.
 const TIER_THREADS: usize = 2;
 const READY_POLL: Duration = Duration::from_millis(10);
@@ -98,7 +102,9 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     clock::set_sync_source(options.clock_sync.clone());
     crate::os::restart::prepare();
     machine::pin_to_cores(&options.other_cores);
-    kore_heap::start_prefaulter(options.memory_limit).map_err(Error::Thread)?;
+    if options.cores >= PREFAULT_CORES_MIN || options.memory_limit >= PREFAULT_MEMORY_AMPLE {
+        kore_heap::start_prefaulter(options.memory_limit).map_err(Error::Thread)?;
+    }
     let peers = runtime("kore-peers", 1, || {})?;
     let signal =
         peers.block_on(async { signal(SignalKind::terminate()) }).map_err(Error::Signal)?;
