@@ -26,10 +26,15 @@ pub struct HotPartitions {
 }
 
 impl HotPartitions {
-    pub fn announce(&self, partition: PartitionId) {
+    /// Records that the partition is hot, for its readers' sake, and tells no client.
+    pub fn mark(&self, partition: PartitionId) {
         let (mut all, now) = (self.hot_until.write(), clock::instant());
         all.retain(|_, hot_until| *hot_until > now);
         all.insert(partition, now + HOT_FOR);
+    }
+
+    pub fn announce(&self, partition: PartitionId) {
+        self.mark(partition);
         self.announcements.fetch_add(1, Release);
     }
 

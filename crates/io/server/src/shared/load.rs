@@ -12,6 +12,7 @@ use kore_node::JobKind;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
 
+use super::inbox::Inbox;
 use super::pacing::{self, Workload};
 use crate::metrics::{self, KINDS, SOCKET_KINDS};
 
@@ -33,6 +34,8 @@ const HYSTERESIS: f64 = 1.5;
 /// end of the range. It does so again from the start of the range.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(1);
 const ROOMY_REQUEST_RATE: Range<f64> = 7_500.0..8_500.0;
+/// With a longer [`Inbox::delay`], the iterations of a hot shard cost a batch more than that round trip.
+const HOT_DELAY_MICROS_MAX: u32 = 250;
 
 /// Whether a node invites its clients to confirm their gets themselves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Deserialize)]
@@ -55,16 +58,25 @@ pub enum PacketPressure {
     Short,
 }
 
+/// The flags that concern a [`NodeLoad`].
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LoadSettings {
+    pub fast_gets: FastGets,
+    /// Whether the operator has said at what rate a partition gets remote coordinators.
+    pub is_hot_rate_given: bool,
+    pub shards: usize,
+    /// The cores that the machine, or the container's limit on CPU, allows the process.
+    pub cores: usize,
+}
+
 /// The latest figures of load, for any thread to read. It has a cache line to itself, because it is
 /// read with every response.
 #[derive(Default)]
 #[repr(align(128))]
 pub struct NodeLoad {
-    fast_gets: FastGets,
-    shards: usize,
-    /// The cores that the machine or the container allows the process.
-    cores: usize,
+    settings: LoadSettings,
     has_spare_capacity: AtomicBool,
+    /// Whether the network is slow and the shards have room, so that a round trip is dearer than CPU.
     saves_round_trips: AtomicBool,
     is_network_slow: AtomicBool,
     holds_packets: AtomicBool,
@@ -96,22 +108,25 @@ struct Totals {
 }
 
 impl NodeLoad {
-    pub fn new(fast_gets: FastGets, shards: usize, cores: usize) -> Self {
-        Self { fast_gets, shards, cores, has_spare_capacity: true.into(), ..Self::default() }
+    pub fn new(settings: LoadSettings) -> Self {
+        Self { settings, has_spare_capacity: true.into(), ..Self::default() }
     }
 
     /// Whether to save a get's round trip at the cost of more packets.
     pub fn has_spare_capacity(&self) -> bool {
-        match self.fast_gets {
+        match self.settings.fast_gets {
             FastGets::Auto => self.has_spare_capacity.load(Relaxed),
             FastGets::On => true,
             FastGets::Off => false,
         }
     }
 
-    /// Whether the network is slow and the shards have room, so that a round trip is dearer than CPU.
-    pub fn saves_round_trips(&self) -> bool {
-        self.saves_round_trips.load(Relaxed)
+    /// Whether this shard should go on coordinating its hot partitions' batches. A remote
+    /// coordinator would relieve it, but adds a round trip.
+    pub fn keeps_hot_homes(&self, shard: &Inbox) -> bool {
+        !self.settings.is_hot_rate_given
+            && self.saves_round_trips.load(Relaxed)
+            && shard.delay.load(Relaxed) < HOT_DELAY_MICROS_MAX
     }
 
     /// Records the round trip to the nearest neighbour, and how far packets are the node's main cost.
@@ -158,7 +173,7 @@ impl LoadSampler {
             .store((3 * load.packets_per_second() + packets as u64) / 4, Relaxed);
 
         self.cpu = (3.0 * self.cpu + (now.cpu - before.cpu).as_secs_f64() / seconds) / 4.0;
-        let requests = (now.requests - before.requests) as f64 / load.shards.max(1) as f64;
+        let requests = (now.requests - before.requests) as f64 / load.settings.shards.max(1) as f64;
         self.request_rate = (3.0 * self.request_rate + requests / seconds) / 4.0;
 
         let mean =
@@ -169,11 +184,11 @@ impl LoadSampler {
 
         let workload = Workload {
             request_rate: self.request_rate,
-            cpu_share: self.cpu / load.cores.max(1) as f64,
+            cpu_share: self.cpu / load.settings.cores.max(1) as f64,
             holds_packets: load.holds_packets.load(Relaxed),
         };
         pacing::record_workload(workload);
-        let cores = load.cores.clamp(1, CORES_MAX) as f64;
+        let cores = load.settings.cores.clamp(1, CORES_MAX) as f64;
         self.is_busy =
             is_busy(self.is_busy, load.packets_per_second() as f64 / cores, self.cpu / cores);
         // A node that shares its cores is paced long before it has used its own share of them.

@@ -1,5 +1,5 @@
 //! Makes a busy node batch its work, rather than wake a thread for each thing that arrives. See
-//! `journal/naps.md`.
+//! `journal/period-by-load.md`.
 //!
 //! An iteration's packets, flushes and wake-ups cost the same however little they carry. So after each
 //! iteration a shard may sleep, ignoring wake-ups, until the node's *period* has passed since the
@@ -237,7 +237,7 @@ mod tests {
     }
 
     #[test]
-    fn shards_with_cores_of_their_own_nap_only_near_their_capacity() {
+    fn shards_with_cores_of_their_own_are_paced_only_near_their_capacity() {
         let periods =
             [6_000.0, 15_000.0, 30_000.0].map(|it| period_at(6, [5.7, 0.0], 500, at_rate(it)));
         assert_eq!(periods, [Duration::ZERO, FULL_PERIOD / 2, FULL_PERIOD]);

@@ -20,7 +20,7 @@ use crate::disk::rewrite_room::DISK_BYTES_PER_LOG_BYTE;
 use crate::os::clock_sync::SyncSource;
 use crate::os::machine;
 use crate::security::SecuritySettings;
-use crate::shared::load::FastGets;
+use crate::shared::load::{FastGets, LoadSettings};
 
 const LISTEN: &str = "127.0.0.1:7420";
 const RUNTIME_DIR: &str = "/dev/shm";
@@ -143,7 +143,7 @@ pub struct ServeArgs {
     #[arg(long, value_name = "BOOL")]
     pub compress_events: Option<bool>,
     /// A partition that commits this many batches a second with keys on other partitions has other
-    /// nodes coordinate them [default: 4000]
+    /// nodes coordinate them [default: 4000, unless the network is slow and its shard has room]
     #[arg(long, value_name = "N")]
     pub hot_partition_rate: Option<NonZero<u32>>,
     /// Take this machine's clock for synchronised, where a sandbox hides the kernel's word on that.
@@ -256,8 +256,6 @@ pub struct ServerConfig {
     pub cores: usize,
     /// Whether one thread runs all the shards while that is enough.
     pub may_gather: bool,
-    /// The cores that the machine, or the container's limit on CPU, allows the process.
-    pub allowed_cores: usize,
     /// Whether busy shards choose cores of their own.
     pub claims_cores: bool,
     pub shard_cores: Vec<usize>,
@@ -274,7 +272,7 @@ pub struct ServerConfig {
     pub fsync_delay: Duration,
     pub fsync_delay_file: Option<PathBuf>,
     pub network_delay: Duration,
-    pub fast_gets: FastGets,
+    pub load: LoadSettings,
     pub tier: Option<TierConfig>,
     pub settings: ClusterSettings,
     pub given_settings: GivenSettings,
@@ -353,6 +351,7 @@ impl ServeArgs {
         if log_size > log_size_max {
             tracing::warn!(%log_size, "the disk has no room for this --log-size, so the log is kept to {log_size_max}");
         }
+        let hot_partition_rate = self.hot_partition_rate.or(file.hot_partition_rate);
         let compresses_events = self.compress_events.or(file.compress_events).unwrap_or(true);
         let usual = BrokerConfig::default();
         let kafka = BrokerConfig {
@@ -388,7 +387,6 @@ impl ServeArgs {
                 .unwrap_or_else(|| RUNTIME_DIR.into()),
             shards,
             cores,
-            allowed_cores: all_cores,
             may_gather: min_threads == 1 && shards > 1,
             claims_cores: shard_cores.is_empty()
                 && shards * nodes_here <= most_cores
@@ -406,10 +404,7 @@ impl ServeArgs {
             disk_limit_grows: given_disk_limit.is_none(),
             catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
             compresses_events,
-            hot_partition_rate: self
-                .hot_partition_rate
-                .or(file.hot_partition_rate)
-                .map_or(HOT_PARTITION_RATE, NonZero::get),
+            hot_partition_rate: hot_partition_rate.map_or(HOT_PARTITION_RATE, NonZero::get),
             clock_sync: match self.clock_sync_file.or(file.clock_sync_file) {
                 Some(path) => SyncSource::File(path),
                 None if self.trust_clock || file.trust_clock => SyncSource::Trusted,
@@ -418,7 +413,12 @@ impl ServeArgs {
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
             fsync_delay_file: self.fsync_delay_file.or(file.fsync_delay_file),
             network_delay: self.network_delay.or(file.network_delay).unwrap_or_default(),
-            fast_gets: self.fast_gets.or(file.fast_gets).unwrap_or_default(),
+            load: LoadSettings {
+                fast_gets: self.fast_gets.or(file.fast_gets).unwrap_or_default(),
+                is_hot_rate_given: hot_partition_rate.is_some(),
+                shards,
+                cores: all_cores,
+            },
             settings,
             given_settings: given,
         })

@@ -240,7 +240,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let node = Node::new(&config, map.clone(), events, checkpoints, security);
     let mut node = node.map_err(Error::Thread)?;
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
-    node.load = Arc::new(NodeLoad::new(options.fast_gets, options.shards, options.allowed_cores));
+    node.load = Arc::new(NodeLoad::new(options.load));
     node.has_moved = has_moved.into();
     node.flush_record = record.map(Arc::new);
     let node = Arc::new(node);

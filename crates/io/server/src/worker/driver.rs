@@ -285,6 +285,9 @@ impl WorkerDriver {
                 node.view.add_leader_update(Leadership { group, leader, term });
             }
             Effect::SlowNodes(nodes) => node.view.set_slow_nodes(nodes),
+            Effect::Hot(partition) if node.load.keeps_hot_homes(node.inbox(self.id)) => {
+                node.hot_partitions.mark(partition)
+            }
             Effect::Hot(partition) => node.hot_partitions.announce(partition),
             Effect::Share(share, groups) => node.shares.learn(clock::instant(), share, &groups),
             Effect::Proven => node.proven.notify_one(),
