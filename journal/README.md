@@ -105,7 +105,8 @@ Read these five first:
 | [memory-layout](memory-layout.md) | How do rows fit in 64 bytes of overhead? | Rows lie in pages by size class, behind an index of 8-byte entries. That measured 58 bytes a key. | Stands. |
 | [lean-state-machine](lean-state-machine.md) | What does applying a command cost, once groups are large? | Indexes grow a part at a time, rows are prefetched, and common parts are decoded by hand. | Stands. |
 | [leaders-path](leaders-path.md) | What does an update cost its leaders, and what does it wait for? | Small envelopes travel in runs, ReadIndex rounds overlap, and a hot home's time is checked beside the Prepares. | Stands. |
-| [fewer-shards](fewer-shards.md) | How many shards and Raft groups suit the lean commit path? | Nodes on one host share three cores in four. There are still 48 groups. | Stands. |
+| [period-by-load](period-by-load.md) | When does a shard nap, and what suits a small machine? | Only near its capacity, or when cores or packets are short. Eight shared cores get one shard a node and 18 groups. | Stands. |
+| [fewer-shards](fewer-shards.md) | How many shards and Raft groups suit the lean commit path? | Nodes on one host share three cores in four. There are still 48 groups. | Stands. `period-by-load` changes both on small hosts. |
 | [guided-build](guided-build.md) | How is the binary that users install built? | Twice, with a profile of the benchmarks in between. | Stands. |
 | [the-meter](the-meter.md) | How is the cost of an update measured on a busy machine? | By counting instructions, stage by stage. | Stands. |
 | [lean-commit](lean-commit.md) | How did an update come to cost 68,000 instructions in place of 126,000? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |
@@ -136,10 +137,10 @@ Read these five first:
 | [fixed-threads](fixed-threads.md) | What makes the tail under load? | Shards that wait for a core. So a busy shard has a thread and a core to itself, and a quiet node has one thread. | Stands. |
 | [one-machine](one-machine.md) | What did the work for a fleet cost on one machine? | Latency, and shedding under overload. Part of each was won back. | Capacity is still below that of `aa64b0d`. |
 | [packets](packets.md) | How can nodes send fewer packets? | Shards share connections, and a busy node holds messages for up to one round trip. | `holds` replaces the hold. |
-| [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. Threads stay elastic. | Stands. |
+| [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. Threads stay elastic. | `period-by-load` keeps it only for crowded nodes. |
 | [holds](holds.md) | How does a wide cluster send few packets? | Each connection keeps a gap between packets, which grows with the busy connections and the round trip. | Stands. |
 | [packets](packets.md) | How can nodes send fewer packets? | Shards share connections, and a busy node holds messages for up to one round trip. | `pacing` replaces the hold. |
-| [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. | Stands. `fixed-threads` changed its figures. |
+| [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. | `period-by-load` keeps it only for crowded nodes. |
 | [pipeline-transport](pipeline-transport.md) | gRPC streams, or framed TCP? | The Rust client uses framed TCP, which costs about 60 µs less for each update. Nodes serve both. | Stands. |
 | [overload](overload.md) | How does a node survive twice its capacity? | Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which sheds load, as clients do too. Late votes limit a leader's batches in flight. | [overload-gate](overload-gate.md) replaced the shedding. |
 | [overload-gate](overload-gate.md) | How does overload cost only the excess? | Each shard finds the share of requests that keeps its queue short. Clients and nodes apply it by one ticket for each request. | Stands. Measured only at a small scale. |

@@ -1,0 +1,74 @@
+# When a shard naps
+
+**A shard with a core of its own naps only near its capacity: not at all below 10,000 requests a second, and for 450 µs from 20,000. A node that is short of cores or packets is paced as before.
+On a slow network, a node with room also spends CPU to save round trips. No shard polls.**
+
+## The problem
+
+With 1 ms on each round trip and each sync ("zones"), 50,000 updates a second had a median of 16 ms, of which the network and the disk explain 7 or 8. The [old rule](fixed-threads.md) took CPU and requests
+in flight for load. Neither is. Shards that never nap are 95% busy at a quarter of their capacity, and a slow network triples the requests in flight. So the nodes napped with most of their capacity unused.
+Near capacity the opposite held: a [longer period](fewer-shards.md) saved 16 µs an update.
+
+## The first sweep
+
+These are single verified runs of 7 s after 5, with a plain build, on 32 cores of a Zen 3 VM. That host was slow: the old rule took 119 µs at 130,000 a second, where another host had given 93 to 96.
+So compare only within a table. The switches and scripts are in the history, from "lab: switches for the pacing, polling and the generator".
+
+| offered | period, µs | | p50 / p99, ms | nodes; generator, µs | stolen, s |
+|---|--:|---|--:|--:|--:|
+| 50,000, zones | 250 | the old rule | 18.9 / 39.6 | 250; 63 | 24 |
+| | 0 | | 14.0 / 23.6 | 360; 65 | 21 |
+| | 0 | gets in one round trip | 11.9 / 18.7 | 382; 81 | 2 |
+| | 0 | that, and shards poll for 500 µs before they sleep | 12.5 / 18.8 | 398; 82 | 18 |
+| | 0 | such gets, and the generator polls every 150 µs, not 375 | 11.7 / 22.0 | 378; 89 | 4 |
+| | 100 | such gets | 12.1 / 17.7 | 331; 76 | 0 |
+| | 0 | such gets, and four shards, not six | 12.1 / 16.6 | 278; 76 | 0 |
+| 100,000, zones | 0 | | 14.6 / 20.6 | 175; 57 | 0 |
+| | 200 | | 15.9 / 19.5 | 150; 55 | 0 |
+| | 0 | gets in one round trip | 17.2 / 48.7 | 171; 81 | 2 |
+| 130,000, in memory | 250 | the old rule, with rounds of 450 | 9.4 / 18.4 | 119; 54 | 8 |
+| | 350 | rounds of 450 | 10.4 / 16.6 | 111; 54 | 5 |
+| | 450 | no rounds | 10.7 / 14.4 | 102; 51 | 0 |
+| | 300 | rounds of 600, and the flusher never naps | 9.2 / 12.6 | 113; 51 | 0 |
+
+## The rule
+
+| option | verdict |
+|---|---|
+| **The period follows the requests a second for each shard.** | Chosen. Neither the period nor the network changes that rate, so the rule has no feedback. It counts every protocol. It is blind to a request's size and a core's speed, but a saturated shard's iterations fill by themselves. |
+| It follows the share of time spent on clients' sockets. | Argued, not built. It suits any core, but sees nothing of Kafka, HTTP or gRPC, whose sockets have other threads. |
+| It is what the latency target leaves over. | Argued, not built. A stall of the disk would end the naps, and so raise the number of flushes. |
+| Half of the round trip is taken off it. | Not needed: at 100,000 across zones, a period of 200 µs had the better p99. |
+| Shards poll. | No gain was seen. Without naps they hardly sleep anyway. |
+
+A node is *crowded* if its threads wait for cores, if it uses most of the CPU that its machine or container allows, or if it [holds packets](holds.md) for many peers. It then keeps the old period and the old rounds, because the runs behind
+those still stand, and no wide cluster was measured here. The second condition is new: shards that never nap could run a container into its limit, which stops it for the rest of a 100 ms period.
+
+## Round trips
+
+While heartbeats take over 1 ms, the node is not crowded, and a shard has under 8,500 requests a second, the node does two more things.
+
+- It goes on inviting [gets in one round trip](one-round-trip-reads.md). They cost a client a quarter more CPU, and at 100,000 a second they did harm.
+  Go, Python, Java and TypeScript now take that invitation too. Python and TypeScript decline it with over 16 calls in flight to the leader, as their one thread is then the scarcer thing. That figure is a guess.
+- It tells no client of a [hot home](hot-home.md), while that shard's iterations are short.
+
+A heartbeat's round trip includes the threads at both ends. Under load it was 450 to 700 µs on loopback, and about 1,750 with 1 ms added.
+
+The flusher of a slow disk was woken by every shard's iteration, though it could begin only four flushes in a sync's time. It ran or waited for a core for 60% of the time. It is now woken only when it lacks chunks.
+
+## Small machines
+
+Eight cores, shared by three nodes and the generator, at 40,000 a second on a disk, under the old rule:
+
+| shards | groups | huge pages | p50 / p99, ms | nodes, µs |
+|--:|--:|---|--:|--:|
+| **1** | **18** | **yes** | 7.0 / 16.6 | 94 |
+| 1 | 18 | no | 9.4 / 33.7 | 94 |
+| 1 | 9 | yes | 7.8 / 20.7 | 94 |
+| 1 | 48 | yes | 26 / 112 | 94 |
+| 2 | 18 | yes | 36 / 154 | 117 |
+
+So each node on a shared host now leaves a core free of shards. One shard needs few groups, but 18 cannot carry forty nodes, and the number is for good. So only a cluster that is founded on one host gets 18. Three small
+machines still get 48, as they may be the start of something large. The status says when a cluster has more nodes than groups.
+
+Huge pages needed three shards. They now need that or 6 GiB. With no such condition, nodes of two shards and 4 GiB grew by about 170 MiB at their first load.
