@@ -42,6 +42,7 @@ Read these five first:
 | [usual-journey](usual-journey.md) | How can an entry cost less than it does in the library? | An append of the next entry, and its acknowledgement, take a compact fast path. All else goes through the library. | Stands. |
 | [failover](failover.md) | How can a failover pause writes for only a moment? | A failure detector for each node triggers elections at once, and nodes tell clients of new leaders unasked. | Stands. The detector's timeout is now 200 ms. |
 | [slow-nodes](slow-nodes.md) | What is done about a node that is slow but alive? | It compares itself with its neighbours, and transfers its leaders. | Stands. |
+| [slow-disks](slow-disks.md) | What may a slow or stalled disk cost? | Only the time for which a commit needs it. No limiter takes a disk's latency for a queue, and a stall that has ended moves no leader. | Stands. |
 | [catch-up](catch-up.md) | How does a follower catch up while the cluster writes? | It installs a snapshot's metadata first, takes the live log from there, and fetches a checkpoint second. | Stands. |
 | [regrouping](regrouping.md) | How does a restore change the number of Raft groups? | It settles the batches in flight by ordinary entries, and moves all else with its partition. | Stands. |
 | [backup](backup.md) | How is a running cluster backed up as of one instant? | Leaders pause for two round trips while each log gets a Cut, and replicas keep that state in their checkpoint files. An epoch in every message would miss what only clients know. | Stands. |

@@ -55,7 +55,7 @@ The event store was already allowed to be ahead. A checkpoint is not, so **a lea
 disk while it makes one**, and also while its voters change. The control group always waits. Three
 mutants in `xtask/mutants/recovery.toml` cover this, and 1,627 of 2,000 seeds applied early.
 
-It hides a sync of up to 200 ms. Beyond that, admission control holds new batches back, as before.
+It hid a sync of up to 200 ms. Beyond that, admission control held new batches back, [until later](slow-disks.md).
 
 A follower that is demoted is not asked to confirm reads while another will do, and sends its consumers
 back to the leader.

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
-/// An answer to a Decide is late after this long. That is well before participants begin to ask home
-/// about the attempt.
+/// An answer to a Decide is late after this long, besides the wait for the disks. That is well before
+/// participants begin to ask home about the attempt.
 pub(crate) const LATE_AFTER: Duration = Duration::from_millis(250);
 /// The window stops applying when no answer has been late for this long.
 const LIFTED_AFTER: Duration = Duration::from_secs(5);

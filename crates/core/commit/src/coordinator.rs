@@ -282,7 +282,7 @@ impl<C> Coordinator<C> {
         else {
             return;
         };
-        let is_late = self.batches[slot].is_answer_late(cx.now);
+        let is_late = self.batches[slot].is_answer_late(cx.now, cx.host.disk_wait());
         let session = self.session(attempt.home);
         session.on_home_reply(window, cx.now);
         if !is_late {
@@ -385,12 +385,13 @@ impl<C> Coordinator<C> {
         self.shed_lock_waiters(cx);
         let (now, mut steps) = (cx.now, Vec::new());
         self.overdue_groups.retain(|_, seen| now < *seen + OVERDUE_MEMORY);
+        let disk_wait = cx.host.disk_wait();
         let has_few = self.batches.len() < PACED_BATCHES;
         self.batches.visit(|slot, batch| {
             self.overdue_groups.extend(batch.overdue(now).map(|late| (late, now)));
             if let Some(session) = self.sessions.get_mut(&batch.attempt.home) {
                 session.running -= u32::from(batch.leave_window(now));
-                if batch.is_answer_late(now) {
+                if batch.is_answer_late(now, disk_wait) {
                     session.congestion.on_late_answer(session.running, now);
                 }
             }

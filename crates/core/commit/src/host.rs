@@ -91,6 +91,11 @@ pub trait TxnHost<C> {
         TimeCheck::default()
     }
 
+    /// How much of a command's time is due to the disks, and so shows no queue.
+    fn disk_wait(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// A vote has come after this `wait`, with so many of our own batches in flight.
     fn on_vote(&mut self, _wait: Duration, _in_flight: usize) {}
 }

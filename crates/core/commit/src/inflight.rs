@@ -190,8 +190,9 @@ impl<C> InflightBatch<C> {
     }
 
     /// Whether that answer is so late that home seems overloaded.
-    pub fn is_answer_late(&self, now: Instant) -> bool {
-        matches!(self.stage, Stage::Sent { until } if now + DECIDE_TIMEOUT >= until + LATE_AFTER)
+    pub fn is_answer_late(&self, now: Instant, disk_wait: Duration) -> bool {
+        let late_after = LATE_AFTER + disk_wait;
+        matches!(self.stage, Stage::Sent { until } if now + DECIDE_TIMEOUT >= until + late_after)
     }
 
     pub fn is_awaiting_offsets(&self) -> bool {

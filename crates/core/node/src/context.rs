@@ -217,6 +217,11 @@ impl Context<'_> {
         self.state.wal.is_stalled(self.now.instant)
     }
 
+    /// How long a command may have to wait for disks, judging by our own log and our neighbours' reports.
+    pub fn disk_wait(&self) -> Duration {
+        self.state.wal.oldest_unsynced_wait(self.now.instant).max(self.state.health.quorum_sync)
+    }
+
     /// Tells every shard that this node is catching up. Its threads and its disk are then busy, so
     /// it is given no leadership, even of groups in which it has already caught up.
     pub fn note_catching_up(&mut self) {

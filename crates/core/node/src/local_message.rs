@@ -22,6 +22,7 @@ impl LocalEnvelope {
             self.0,
             LocalMessage::Clock(_)
                 | LocalMessage::RoundTrip(_)
+                | LocalMessage::QuorumSync(_)
                 | LocalMessage::Links(_)
                 | LocalMessage::BulkLimit(_)
                 | LocalMessage::BackupLogBytes(_)
@@ -68,6 +69,8 @@ pub(crate) enum LocalMessage {
     ShedLeader(RaftGroupId),
     /// The round trip to the nearest neighbour has changed.
     RoundTrip(Duration),
+    /// The time for which a commit must wait for a disk has changed.
+    QuorumSync(Duration),
     /// What the neighbours last said of their links, but for those that are idle.
     Links(Arc<[(NodeId, LinkReport)]>),
     /// The node's limit on bulk bytes a second has changed.

@@ -37,6 +37,8 @@ pub(crate) const REWRITE_SIZES: usize = 4;
 pub(crate) const LOG_BYTES_PER_ROW_BYTE: u64 = 4;
 /// A flush is padded to the end of a sector. A wider gap between two chunks takes no room.
 const PADDING_BYTES_MAX: u64 = 4096;
+/// A chunk that is written behind so few bytes of entries waits only for the disk's latency.
+const SHORT_QUEUE_BYTES: u64 = 64 << 10;
 /// Each record begins with its length and its CRC-32C.
 const HEADER_BYTES: usize = 4 + 4;
 /// A chunk begins with no more room than this, however large the last ones were.
@@ -122,9 +124,9 @@ pub(crate) struct WorkerWal {
     end: WalPosition,
     /// The position in the last [`Effect::Trim`].
     needed_from: WalPosition,
-    /// For each unsynced chunk, when it was given to the driver, `entry_bytes` after it, and the groups
-    /// that wrote to it.
-    unsynced: VecDeque<(Instant, u64, Vec<GroupId>)>,
+    unsynced: VecDeque<UnsyncedChunk>,
+    /// How long a chunk waits for its sync when the disk has no queue.
+    latency: Duration,
     /// How many bytes this worker has given to the driver.
     written: u64,
     /// The bytes of the new entries that it has written, and of those that are synced.
@@ -135,6 +137,17 @@ pub(crate) struct WorkerWal {
     open_groups: Vec<GroupId>,
     /// A little more than recent chunks have needed, so that the next seldom has to grow.
     capacity: usize,
+}
+
+/// A chunk that the driver has yet to sync.
+#[derive(Debug)]
+struct UnsyncedChunk {
+    written: Instant,
+    /// The worker's `entry_bytes` after it.
+    entry_bytes: u64,
+    is_behind_short_queue: bool,
+    /// The groups that wrote to it.
+    groups: Vec<GroupId>,
 }
 
 impl WorkerWal {
@@ -169,8 +182,7 @@ impl WorkerWal {
 
     /// Whether all that the group has written is synced.
     pub fn has_synced(&self, group: GroupId) -> bool {
-        let mut waiting =
-            self.unsynced.iter().map(|(.., groups)| groups).chain([&self.open_groups]);
+        let mut waiting = self.unsynced.iter().map(|it| &it.groups).chain([&self.open_groups]);
         !waiting.any(|groups| groups.contains(&group))
     }
 
@@ -185,11 +197,14 @@ impl WorkerWal {
         if !self.open.is_empty() {
             let (bytes, groups) = (self.open.len(), Vec::with_capacity(self.open_groups.len()));
             effects.push(Effect::Write(take(&mut self.open).into()));
-            self.unsynced.push_back((
-                now,
-                self.entry_bytes,
-                replace(&mut self.open_groups, groups),
-            ));
+            let ahead =
+                self.unsynced.back().map_or(0, |it| it.entry_bytes - self.synced_entry_bytes);
+            self.unsynced.push_back(UnsyncedChunk {
+                written: now,
+                entry_bytes: self.entry_bytes,
+                is_behind_short_queue: ahead <= SHORT_QUEUE_BYTES,
+                groups: replace(&mut self.open_groups, groups),
+            });
             self.written += bytes as u64;
             self.capacity = bytes.max(self.capacity - self.capacity / 16).min(CAPACITY_MAX);
         }
@@ -197,8 +212,12 @@ impl WorkerWal {
 
     /// Records that the oldest unsynced chunk is now synced at `position`. Returns that chunk, and
     /// the groups that wrote to it.
-    pub fn synced(&mut self, position: WalPosition) -> (ChunkId, Vec<GroupId>) {
-        let (_, entry_bytes, groups) = self.unsynced.pop_front().expect("a write was asked for");
+    pub fn synced(&mut self, position: WalPosition, now: Instant) -> (ChunkId, Vec<GroupId>) {
+        let UnsyncedChunk { written, entry_bytes, is_behind_short_queue, groups } =
+            self.unsynced.pop_front().expect("a write was asked for");
+        if is_behind_short_queue || now - written < self.latency {
+            self.latency = now - written;
+        }
         self.synced_entry_bytes = entry_bytes;
         let chunk = self.next_synced();
         self.synced.push_back((position, self.total_bytes));
@@ -272,7 +291,13 @@ impl WorkerWal {
 
     /// How long the oldest unsynced chunk has waited.
     pub fn oldest_unsynced_wait(&self, now: Instant) -> Duration {
-        self.unsynced.front().map_or(Duration::ZERO, |(since, ..)| now - *since)
+        self.unsynced.front().map_or(Duration::ZERO, |it| now - it.written)
+    }
+
+    /// How much of that wait is due to a queue or a stall. A write may always have to wait for the sync
+    /// that is under way, and then for its own.
+    pub fn queue_wait(&self, now: Instant) -> Duration {
+        self.oldest_unsynced_wait(now).saturating_sub(2 * self.latency)
     }
 
     /// The record's bytes in the WAL. It is `None` until the record is synced.

@@ -79,6 +79,11 @@ impl RaftGroup {
         self.are_commits_waiting() || cx.state.catch_up.has_room(&cx.state.config, cx.now.instant)
     }
 
+    /// Whether all that was in the log at the last sample has been applied.
+    pub fn is_applying_promptly(&self) -> bool {
+        self.applied() >= self.log_samples.last[1].min(self.last_log_id().index)
+    }
+
     pub(super) fn are_commits_waiting(&self) -> bool {
         self.raft.raft_log.committed < self.log_samples.last[0].min(self.last_log_id().index)
     }

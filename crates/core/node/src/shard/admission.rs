@@ -33,9 +33,9 @@ use crate::{Caller, Effect};
 /// Under overload, a job is refused once it has waited this long. Refusing a batch wastes the reads that led to it.
 const READ_WAIT_MAX: Duration = Duration::from_millis(30);
 const BATCH_WAIT_MAX: Duration = Duration::from_millis(60);
-/// A log write that has waited longer than this shows that the disk has a queue. Batches then wait
-/// here, where they can still be refused.
-const SYNC_MAX: Duration = Duration::from_millis(200);
+/// While the disk's queue is longer than this, batches wait here, where they can still be refused. Those of a
+/// group whose followers commit without that disk need not wait.
+const DISK_QUEUE_MAX: Duration = Duration::from_millis(200);
 
 /// The jobs that wait to start on one shard.
 #[derive(Debug, Default)]
@@ -160,11 +160,8 @@ impl AdmissionQueue {
     pub fn tick(&mut self, replicas: &ReplicaTable, cx: &mut Context) {
         assert_eq!(self.queues.is_empty(), self.bytes == 0, "the queued bytes are miscounted");
         let now = cx.now.instant;
-        // A slow disk holds batches back for about as long as it takes, however few there are.
-        let disk_wait = cx.state.wal.oldest_unsynced_wait(now);
-        let excused = if disk_wait > SLOW_SYNC { 2 * disk_wait } else { Duration::ZERO };
-        if !excused.is_zero() {
-            self.gate.note_slow_disk(self.queues.values().all(|it| now - it[0].0 <= excused));
+        if cx.state.wal.queue_wait(now) > SLOW_SYNC {
+            self.gate.note_slow_disk();
         }
         let in_flight = || replicas.iter().map(RaftGroupReplica::batches_in_flight).sum::<usize>();
         if self.gate.tick(now, || self.jobs + in_flight()) {
@@ -173,8 +170,7 @@ impl AdmissionQueue {
         let is_overloaded = self.gate.share().is_some();
         self.queues.retain(|key, queue| {
             queue.retain(|&(since, ref request)| {
-                let is_shed =
-                    is_overloaded && request.is_sheddable && now - since > key.wait_max() + excused;
+                let is_shed = is_overloaded && request.is_sheddable && now - since > key.wait_max();
                 let is_refused = is_shed || now >= request.deadline;
                 if is_refused {
                     rare!("a job was shed from the admission queue");
@@ -219,7 +215,8 @@ impl AdmissionQueue {
         let group = cx.state.map.layout().group_of(key.partition);
         let is_window_open = || replicas.get(group).is_none_or(|it| it.has_room_for_batch(now));
         if !key.is_read {
-            return cx.state.wal.oldest_unsynced_wait(now) <= SYNC_MAX
+            let is_prompt = || replicas.get(group).is_none_or(|it| it.raft.is_applying_promptly());
+            return (cx.state.wal.queue_wait(now) <= DISK_QUEUE_MAX || is_prompt())
                 && cx.log_fill() == LogFill::Roomy
                 && is_window_open();
         }

@@ -226,6 +226,10 @@ impl TxnHost<Requester> for LeaderHost<'_, '_> {
         self.output.time.round_for_remote(attempt, &mut self.output.rounds)
     }
 
+    fn disk_wait(&self) -> Duration {
+        self.cx.disk_wait()
+    }
+
     fn on_vote(&mut self, wait: Duration, in_flight: usize) {
         self.output.vote_window.on_vote(wait, in_flight, self.cx.now.instant);
     }

@@ -250,7 +250,7 @@ impl LeaderState {
         }
         self.reads.refuse(now, &NotAttempted::unavailable(state.id()), cx);
         self.output.vote_window.set_round_trip(cx.state.health.round_trip);
-        self.output.vote_window.note_disk_wait(cx.state.wal.oldest_unsynced_wait(now));
+        self.output.vote_window.note_disk_wait(cx.disk_wait());
         let hot = self.output.hot_detector.take_due(now, cx.state.config.hot_batches_per_second);
         cx.effects.extend(hot.into_iter().map(Effect::Hot));
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {

@@ -277,7 +277,7 @@ impl Shard {
                 }
             }
             Input::Written { position } => {
-                let (chunk, groups) = cx.state.wal.synced(position);
+                let (chunk, groups) = cx.state.wal.synced(position, cx.now.instant);
                 for id in groups.into_iter().filter_map(GroupId::data_group) {
                     self.replicas.visit(id, |replica| {
                         replica.raft.synced(chunk, cx);
@@ -606,6 +606,7 @@ impl Shard {
             | LocalMessage::SlowNodes(_)
             | LocalMessage::Overloaded(_)
             | LocalMessage::RoundTrip(_)
+            | LocalMessage::QuorumSync(_)
             | LocalMessage::Links(_)
             | LocalMessage::BulkLimit(_)
             | LocalMessage::Unreachable(_)

@@ -10,7 +10,7 @@
 //! - One stall limits nothing either, because its late votes all arrive in one period.
 //! - Time on the network does not make a vote late. Most packets are those of clients, so a smaller
 //!   window would not shorten its queues, and the retries of refused batches would lengthen them.
-//! - Nor does a vote's sync, if our own disk is as slow. The admission queue keeps a disk's queue short.
+//! - Nor does a vote's sync, as far as we know the disks to be slow. The admission queue keeps a disk's queue short.
 //! - If votes stay late at the smallest window, the network or the disks are just that slow. That
 //!   wait is then taken as normal.
 
@@ -32,8 +32,8 @@ const ROUND_TRIPS: u32 = 8;
 const NETWORK_WAIT_MAX: Duration = Duration::from_millis(275);
 /// This is small because a cluster has hundreds of leaders, each with a window.
 const SIZE_MIN: usize = 2;
-/// After this many late periods in a row at the smallest window, their wait is taken as normal.
-const NORMAL_AFTER_PERIODS: u32 = 10;
+/// After votes have been late for this long at the smallest window, their wait is taken as normal.
+const NORMAL_AFTER: Duration = Duration::from_secs(1);
 /// The window stops applying when no period has been late for this long.
 const LIFTED_AFTER: Duration = Duration::from_secs(2);
 
@@ -45,14 +45,14 @@ pub(super) struct VoteWindow {
     /// The wait for a vote when nothing is queued. It is zero unless it has been found to be long.
     normal_wait: Duration,
     network_wait: Duration,
-    /// The late periods in a row, and how many of them had the smallest window.
+    /// The late periods in a row, and since when they have had the smallest window.
     late_periods: u32,
-    late_periods_at_min: u32,
+    at_min_since: Option<Instant>,
     /// The current period's end, its votes, and the sum of their waits.
     period_end: Instant,
     votes: u32,
     waited: Duration,
-    /// The longest that a write to our own log has waited in this period.
+    /// The longest [wait for a disk](crate::context::Context::disk_wait) in this period.
     disk_wait: Duration,
 }
 
@@ -85,13 +85,12 @@ impl VoteWindow {
         let applies = now < self.applies_until;
         let late_after = if applies { TARGET } else { LATE_AFTER };
         // A vote waits for the slower of two disks, so for somewhat longer than ours has taken.
-        let on_disks = NETWORK_WAIT_MAX.min(self.disk_wait * 3 / 2);
-        let limit = (late_after + self.network_wait).max(on_disks).max(2 * self.normal_wait);
+        let on_the_way = self.network_wait + self.disk_wait * 5 / 4;
+        let limit = (late_after + on_the_way).max(2 * self.normal_wait);
         if mean_wait <= limit {
             // A late period after one that was nearly late is a queue that grows, and no stall. If
             // we waited for another, its votes could time out.
-            (self.late_periods, self.late_periods_at_min) =
-                (u32::from(mean_wait > limit * 2 / 3), 0);
+            (self.late_periods, self.at_min_since) = (u32::from(mean_wait > limit * 2 / 3), None);
             self.normal_wait -= self.normal_wait.saturating_sub(mean_wait) / 8;
             if applies {
                 self.size = resized(self.size, mean_wait, limit);
@@ -99,10 +98,7 @@ impl VoteWindow {
             return;
         }
         self.late_periods += 1;
-        if applies && self.size == SIZE_MIN {
-            self.late_periods_at_min += 1;
-        }
-        if self.late_periods_at_min == NORMAL_AFTER_PERIODS {
+        if self.at_min_since.is_some_and(|since| applies && now - since >= NORMAL_AFTER) {
             *self = Self { normal_wait: mean_wait, ..Self::default() };
         } else if applies || self.late_periods > 1 {
             rare!("late votes shrank a leader's window");
@@ -110,6 +106,8 @@ impl VoteWindow {
             // It must shrink despite the rounding, as only the smallest window shows a wait to be normal.
             let size = resized(in_use, mean_wait, limit).min(in_use.saturating_sub(1));
             (self.size, self.applies_until) = (size.max(SIZE_MIN), now + LIFTED_AFTER);
+            let since = self.at_min_since.filter(|_| applies).unwrap_or(now);
+            self.at_min_since = (self.size == SIZE_MIN).then_some(since);
         }
     }
 }

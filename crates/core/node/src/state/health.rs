@@ -21,6 +21,9 @@ pub(crate) struct PeerHealth {
     pub is_unreachable: bool,
     /// The round trip to the nearest neighbour, in whole milliseconds.
     pub round_trip: Duration,
+    /// How long a sync takes on the second slowest disk among this node's and its neighbours'. A quorum can do
+    /// without the slowest.
+    pub quorum_sync: Duration,
     /// See [`LocalMessage::Links`].
     pub links: Arc<[(NodeId, LinkReport)]>,
     /// See [`crate::BulkRate::limit`].
@@ -40,6 +43,7 @@ impl PeerHealth {
             LocalMessage::Overloaded(is_it) => self.is_overloaded = *is_it,
             LocalMessage::Unreachable(is_it) => self.is_unreachable = *is_it,
             LocalMessage::RoundTrip(time) => self.round_trip = *time,
+            LocalMessage::QuorumSync(time) => self.quorum_sync = *time,
             LocalMessage::Links(links) => self.links = links.clone(),
             LocalMessage::BulkLimit(limit) => self.bulk_limit = *limit,
             _ => {}

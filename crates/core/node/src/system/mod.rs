@@ -285,7 +285,7 @@ impl SystemWorker {
             Input::LogGrew { .. } => self.keep_up_with_log(cx),
             Input::Written { position } => {
                 self.gauges.sync = cx.state.wal.oldest_unsynced_wait(cx.now.instant);
-                let (chunk, _) = cx.state.wal.synced(position);
+                let (chunk, _) = cx.state.wal.synced(position, cx.now.instant);
                 self.with_raft_group(|replica| replica.synced(chunk, cx));
                 if let Some((at, mark)) =
                     self.unsynced_mark.take_if(|(at, _)| cx.state.wal.position(*at).is_some())
@@ -457,7 +457,7 @@ impl SystemWorker {
         match input {
             Input::Written { position } => {
                 let wal = &mut cx.state.wal;
-                wal.synced(position);
+                wal.synced(position, Instant::default());
                 let mark = self.unsynced_mark.take_if(|(at, _)| wal.position(*at).is_some());
                 if mark.is_some() && *running_shards == 0 {
                     rare!("a node recorded a clean stop");
@@ -604,7 +604,7 @@ impl SystemWorker {
     }
 
     /// Gives the slow-node detector a sample, and announces any change in which nodes are demoted,
-    /// or in the round trip.
+    /// in the round trip, or in the time of a sync.
     fn sample_speed(&mut self, cx: &mut Context) {
         self.slow_node.sample(self.gauges.sample(cx), cx.id(), cx.now.instant);
         let ourselves = self.slow_node.slowness().map(|_| cx.id());
@@ -626,6 +626,10 @@ impl SystemWorker {
         let round_trip = Duration::from_millis(round_trip.as_millis() as u64);
         if round_trip != cx.state.health.round_trip {
             announce(LocalMessage::RoundTrip(round_trip), cx);
+        }
+        let quorum_sync = self.slow_node.quorum_sync();
+        if quorum_sync != cx.state.health.quorum_sync {
+            announce(LocalMessage::QuorumSync(quorum_sync), cx);
         }
     }
 

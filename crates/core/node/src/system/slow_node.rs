@@ -36,6 +36,7 @@ const FLOOR_ROUND_TRIP_MAX: u32 = 10_000;
 const OUT_OF_ORDER_FLOOR: u64 = 10_000;
 /// A node whose round trip is this much longer than its peers' has a queue of packets.
 const QUEUE_MICROS: u32 = 3000;
+const SYNC_GRAIN_MICROS: u32 = 10_000;
 /// A severity is a figure as a percentage of that limit. The gap between these two thresholds
 /// prevents flapping.
 const SLOW: u32 = 100;
@@ -138,6 +139,15 @@ impl SlowNodeDetector {
 
     pub fn demoted_peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.report.is_demoted).map(|(&node, _)| node)
+    }
+
+    /// The second longest of our own syncs and our neighbours'. It is rounded down, so that it seldom changes.
+    pub fn quorum_sync(&self) -> Duration {
+        let reports = self.peers.values().map(|it| &it.report).chain([&self.report]);
+        let (_, second) = reports
+            .map(|it| it.figures[Bottleneck::Disk as usize])
+            .fold((0, 0), |(first, second), it| (first.max(it), second.max(first.min(it))));
+        Duration::from_micros((second - second % SYNC_GRAIN_MICROS).into())
     }
 
     pub fn hear(
@@ -258,7 +268,10 @@ impl SlowNodeDetector {
             self.suspect_since = None;
             return;
         };
-        if now - *self.suspect_since.get_or_insert(now) >= CONFIRM_WAIT {
+        // A stall stays in the figure for a while, but moving leaders after its end would only add to its cost.
+        let has_ended = cause.bottleneck == Bottleneck::Disk
+            && self.syncs.0.back().is_some_and(|&it| u64::from(it) < floor(Bottleneck::Disk, 0));
+        if now - *self.suspect_since.get_or_insert(now) >= CONFIRM_WAIT && !has_ended {
             rare!("a slow node was demoted");
             let recovery = match self.last_recovery {
                 Some((ended, took)) if now - ended < RELAPSE_WINDOW => (2 * took).min(RECOVERY_MAX),
@@ -371,6 +384,23 @@ mod tests {
         for sample in [SLOW_DISK, STARVED, SpeedSample { loss_ppm: 30_000, ..SOUND }] {
             assert_eq!(Nodes::default().run(2, &[sample]), [0]);
             assert_eq!(Nodes::default().run(5, &[sample; 5]), [0; 0]);
+        }
+    }
+
+    #[test]
+    fn a_stall_that_has_ended_demotes_nobody_unless_another_follows() {
+        let mut nodes = Nodes::default();
+        assert_eq!(nodes.run(1, &[SLOW_DISK]), [0; 0]);
+        assert_eq!(nodes.run(1, &[]), [0; 0]);
+        assert_eq!(nodes.run(1, &[SLOW_DISK]), [0]);
+    }
+
+    #[test]
+    fn a_quorum_is_slow_only_with_two_slow_disks() {
+        for (slow, sync) in [(1, Duration::ZERO), (2, SLOW_DISK.sync)] {
+            let mut nodes = Nodes::default();
+            nodes.run(1, &[SLOW_DISK; 2][..slow]);
+            assert!(nodes.detectors.iter().all(|it| it.quorum_sync() == sync));
         }
     }
 

@@ -59,6 +59,7 @@ mod resumed_machine;
 mod retention;
 mod seeds;
 mod silence;
+mod slow_disks;
 mod slow_node;
 mod small_log;
 mod snapshot_cuts;

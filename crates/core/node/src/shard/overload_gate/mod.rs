@@ -8,7 +8,7 @@
 //!   outstanding still grows after half a second, or a long wait has stood for three. A shard that has a long
 //!   wait while its peers are overloaded needs no more proof: their refusals may be what keeps it from growing.
 //! - A bulk load also grows the backlog, for as long as it takes to arrive, and would rather wait than fail.
-//!   So while most requests come from such loads, growth too must last for three seconds.
+//!   So a backlog that came mostly from such loads is overload only once it has stood for three seconds.
 //! - Requests that wait for a disk, a network or a quorum are no backlog, unless they keep others from starting.
 //! - Once it has closed, the share follows the wait's distance from a target, and the wait's trend, as in
 //!   PIE (RFC 8033). Only a wait that a lower share would shorten counts, or it would hold the share down.
@@ -30,7 +30,7 @@ const GRACE: Duration = Duration::from_millis(500);
 const GROWING_FOR: Duration = Duration::from_millis(300);
 /// A period counts if its growth is at least this part of the work that it did.
 const GROWTH_MIN: f64 = 0.03;
-/// While the log's writes wait longer than this, time counts for only a third, so that a disk
+/// While the log's writes are queued for longer than this, time counts for only a third, so that a disk
 /// may stall for a second.
 pub(super) const SLOW_SYNC: Duration = Duration::from_millis(50);
 /// A wait above the target that does not grow must have lasted this long, and be at least `LONG_WAIT`.
@@ -51,6 +51,8 @@ const SPEED_UP: f64 = 0.05;
 const FACTOR_MIN: f64 = 0.9;
 const FACTOR_MAX: f64 = 1.4;
 const SHARE_MIN: f64 = 0.01;
+/// The first share is the part of the requests that was served, but no less. A stall may have lowered that part.
+const FIRST_SHARE_MIN: f64 = 0.5;
 
 /// The controller of one shard.
 #[derive(Debug, Default)]
@@ -58,8 +60,6 @@ pub(super) struct OverloadGate {
     period: Period,
     last_wait: Duration,
     others_limited_until: Instant,
-    /// A bulk load's backlog outlasts its arrival.
-    bulk_until: Instant,
     state: State,
 }
 
@@ -67,8 +67,9 @@ pub(super) struct OverloadGate {
 #[derive(Debug, Default)]
 struct Period {
     began: Instant,
-    /// How many more of the new requests were part of a bulk load than were not.
-    bulk_majority: i64,
+    arrived: u64,
+    /// Those of them that were part of a bulk load.
+    bulk: u64,
     started: u64,
     messages: u64,
     /// Requests that left the queue without starting.
@@ -76,7 +77,6 @@ struct Period {
     /// The least of each that any iteration had as its backlog.
     least: Option<(u64, u64)>,
     is_disk_slow: bool,
-    is_queue_excused: bool,
 }
 
 #[derive(Debug)]
@@ -102,6 +102,10 @@ struct Congestion {
     /// These two count a slow disk's time for less.
     lasted: Duration,
     growing_for: Duration,
+    /// The sums of its periods' counts.
+    arrived: u64,
+    bulk: u64,
+    started: u64,
     dropped: u64,
     /// The most outstanding requests so far, including the dropped, and the highest backlog of messages.
     /// Only a new high is growth, so callers that wait for their answers soon show none.
@@ -125,17 +129,16 @@ impl OverloadGate {
     }
 
     pub fn note_arrival(&mut self, is_bulk: bool) {
-        self.period.bulk_majority += if is_bulk { 1 } else { -1 };
+        self.period.arrived += 1;
+        self.period.bulk += u64::from(is_bulk);
     }
 
     pub fn note_dropped(&mut self) {
         self.period.dropped += 1;
     }
 
-    /// `explains_queue` says that no request has waited much longer than the disk has. A lower share would not
-    /// shorten such a wait.
-    pub fn note_slow_disk(&mut self, explains_queue: bool) {
-        (self.period.is_disk_slow, self.period.is_queue_excused) = (true, explains_queue);
+    pub fn note_slow_disk(&mut self) {
+        self.period.is_disk_slow = true;
     }
 
     /// Notes the share of another shard, to which this one sends batches.
@@ -163,24 +166,20 @@ impl OverloadGate {
         // A thread that was held up has seen no more than in a usual period.
         let span = span.min(2 * PERIOD);
         let (queued, messages) = period.least.unwrap_or_default();
-        let queued = if period.is_queue_excused { 0 } else { queued };
         let wait = span.mul_f64(ratio(queued, period.started) + ratio(messages, period.messages));
         let last_wait = std::mem::replace(&mut self.last_wait, wait);
-        if period.bulk_majority > 0 {
-            self.bulk_until = now + STANDING_FOR;
-        }
-        let is_bulk = now < self.bulk_until;
-        let grace = if is_bulk { STANDING_FOR } else { GRACE };
 
         if let State::Open(congestion) = &mut self.state {
             if wait <= TARGET {
                 congestion.ease(span);
-            } else if congestion.is_overload(&period, span, wait, grace, outstanding() as u64)
-                || (!is_bulk && wait >= LONG_WAIT / 2 && now < self.others_limited_until)
+            } else if congestion.is_overload(&period, span, wait, outstanding() as u64)
+                || (!congestion.is_bulk()
+                    && wait >= LONG_WAIT / 2
+                    && now < self.others_limited_until)
             {
                 rare!("a shard was overloaded");
                 self.state = State::Closed(Regulator {
-                    share: 1.0,
+                    share: congestion.served_part(),
                     idle_periods: 0,
                     whole_for: Duration::ZERO,
                 });
@@ -219,6 +218,16 @@ impl Regulator {
 }
 
 impl Congestion {
+    /// The part of the requests that the shard has been able to start.
+    fn served_part(&self) -> f64 {
+        (self.started as f64 / self.arrived.max(1) as f64).clamp(FIRST_SHARE_MIN, 1.0)
+    }
+
+    /// The whole congestion counts. Any overload that lasts makes connections deep, but a bulk load's begin so.
+    fn is_bulk(&self) -> bool {
+        2 * self.bulk > self.arrived
+    }
+
     /// One short wait among long ones may be chance, so it does not undo all the growth.
     fn ease(&mut self, span: Duration) {
         self.standing_for = Duration::ZERO;
@@ -233,9 +242,11 @@ impl Congestion {
         period: &Period,
         span: Duration,
         wait: Duration,
-        grace: Duration,
         outstanding: u64,
     ) -> bool {
+        self.arrived += period.arrived;
+        self.bulk += period.bulk;
+        self.started += period.started;
         self.dropped += period.dropped;
         let ours = (outstanding + self.dropped, period.least.unwrap_or_default().1);
         let growth = ratio(ours.0.saturating_sub(self.highest.0), period.started)
@@ -246,7 +257,7 @@ impl Congestion {
         self.standing_for += span;
         self.lasted += counted;
         self.growing_for += counted * is_growing.into();
-        (is_growing && self.lasted >= grace && self.growing_for >= GROWING_FOR)
+        (!self.is_bulk() && is_growing && self.lasted >= GRACE && self.growing_for >= GROWING_FOR)
             || (self.standing_for >= STANDING_FOR && wait >= LONG_WAIT)
     }
 }

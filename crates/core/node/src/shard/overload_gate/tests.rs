@@ -96,7 +96,7 @@ fn a_bulk_load_is_left_to_drain_unless_it_lasts_or_is_the_smaller_part() {
 fn the_backlog_of_a_stalled_disk_is_left_to_drain() {
     let mut shard = Shard::default();
     for _ in 0..900 {
-        shard.gate.note_slow_disk(false);
+        shard.gate.note_slow_disk();
         shard.run(1, 75, 0);
     }
     shard.queued -= 15_000;
@@ -105,14 +105,24 @@ fn the_backlog_of_a_stalled_disk_is_left_to_drain() {
 }
 
 #[test]
-fn the_share_returns_though_a_slow_disk_holds_batches_back_for_most_of_the_time() {
+fn overload_that_deepens_its_connections_is_not_taken_for_a_bulk_load() {
     let mut shard = Shard::default();
-    shard.run(2000, 200, CAPACITY);
-    for millis in 0..5000 {
-        shard.gate.note_slow_disk(true);
-        shard.run(1, 10, if millis % 500 < 200 { CAPACITY } else { 0 });
+    shard.run(400, 200, CAPACITY);
+    shard.bulk_thirds = 3;
+    shard.run(300, 200, CAPACITY);
+    assert!(shard.gate.share().is_some());
+}
+
+#[test]
+fn the_first_share_is_near_the_part_that_the_shard_can_serve() {
+    for (offered, shares) in [(130, 650..=800), (200, 450..=550), (500, 450..=500)] {
+        let mut shard = Shard::default();
+        while shard.gate.share().is_none() {
+            shard.run(1, offered, CAPACITY);
+        }
+        let share = shard.gate.share();
+        assert!(share.is_some_and(|it| shares.contains(&it.0)), "{share:?} of {offered}");
     }
-    assert_eq!(shard.gate.share(), None);
 }
 
 #[test]
