@@ -32,6 +32,8 @@ pub(crate) struct LeaderRoutes {
 #[derive(Clone, Copy, Debug)]
 struct Route {
     guess: NodeId,
+    /// The guess before any message went unanswered.
+    first_guess: NodeId,
     /// When the guess was made or last confirmed.
     since: Instant,
     /// When the leader last reached us directly.
@@ -118,9 +120,10 @@ pub(super) fn choose_path(
     if to == from {
         (Some(cx.id()), None)
     } else if let Some(route) = routes.get(to).filter(is_fresh) {
-        route.path(route.guess)
+        route.path(route.node_for(unanswered, cx))
     } else {
-        reconsider(to, unanswered, cx).map_or((None, None), |route| route.path(route.guess))
+        let route = reconsider(to, unanswered, cx);
+        route.map_or((None, None), |route| route.path(route.node_for(unanswered, cx)))
     }
 }
 
@@ -141,8 +144,8 @@ pub(super) fn guess(to: RaftGroupId, cx: &mut Context) -> Option<NodeId> {
     reconsider(to, false, cx).map(|route| route.guess)
 }
 
-/// Moves the guess on to the next replica if the last message went unanswered, or if the node is down or no
-/// longer holds the Raft group.
+/// Moves the guess on to the next replica that is not down, if the last message went unanswered, or if the
+/// node is down or no longer holds the Raft group.
 #[inline(never)]
 fn reconsider(to: RaftGroupId, unanswered: bool, cx: &mut Context) -> Option<Route> {
     let (now, map, routes) = (cx.now.instant, &cx.state.map, &cx.state.routes);
@@ -160,7 +163,12 @@ fn reconsider(to: RaftGroupId, unanswered: bool, cx: &mut Context) -> Option<Rou
     if has_died || (now - *since >= GUESS_LIFETIME_MIN && is_doubtful()) {
         let replicas = cx.replicas(to.into());
         let next = replicas.iter().position(|node| node == guess).map_or(0, |at| at + 1);
-        (*guess, *since) = (replicas[next % replicas.len()], now);
+        let turns = replicas.iter().cycle().skip(next).take(replicas.len());
+        let node = turns.copied().min_by_key(|&node| cx.is_down(node)).expect("it has a replica");
+        (*guess, *since) = (node, now);
+        if !cx.is_holder(route.first_guess, to.into()) {
+            route.first_guess = node;
+        }
     }
     cx.state.routes.set(to, route);
     Some(route)
@@ -168,7 +176,22 @@ fn reconsider(to: RaftGroupId, unanswered: bool, cx: &mut Context) -> Option<Rou
 
 impl Route {
     fn new(guess: NodeId, now: Instant) -> Self {
-        Self { guess, since: now, heard: None, detour: None }
+        Self { guess, first_guess: guess, since: now, heard: None, detour: None }
+    }
+
+    /// While a leader may only have stalled, resends alone try the other replicas. One of those may have
+    /// just died, and a Decide that is lost there is not resent.
+    #[inline(always)]
+    fn node_for(&self, is_resend: bool, cx: &Context) -> NodeId {
+        let may_still_lead = |heard| {
+            cx.now.instant - heard < LEADER_SILENCE_MAX
+                && cx.state.routes.down.get(&self.first_guess).is_none_or(|&down| down < heard)
+        };
+        if self.guess != self.first_guess && !is_resend && self.heard.is_some_and(may_still_lead) {
+            self.first_guess
+        } else {
+            self.guess
+        }
     }
 
     #[inline(always)]
