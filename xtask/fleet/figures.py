@@ -30,6 +30,7 @@ class NodeSecond:
     commits: float
     elections: float
     leads: int
+    feeds: int
 
     @classmethod
     def between(cls, before: Sample, after: Sample, node: int) -> "NodeSecond":
@@ -51,6 +52,7 @@ class NodeSecond:
             commits=rate('kind="batch",outcome="ok"'),
             elections=rate("elections_won"),
             leads=int(metrics.get('kore_raft_groups{state="leader"}', 0)),
+            feeds=int(metrics.get("kore_relay_feeds", 0)),
         )
 
 
@@ -94,6 +96,7 @@ def summary(fleet: Fleet, report: Json) -> Json:
             "peak_sent_mb_s": round(max(it.sent_mb for it in nodes), 1),
             "pushed_mb_s": round(sum(it.pushed_mb for it in nodes) / len(rows), 1),
             "most_groups_led": max(it.leads for it in nodes),
+            "most_relays": max(sum(it.feeds > 0 for it in row.nodes.values()) for row in rows),
             "nodes_limited": sum(any(row.nodes[node].bulk_limit_mb for row in rows) for node in fleet.all),
             "stolen_percent": round(100 * fmean(row.stolen_share for row in rows)),
             "rig_stall_max_ms": round(max(row.stall_ms for row in rows)),
@@ -116,6 +119,8 @@ def timeline(fleet: Fleet, report: Json, shown: list[int]) -> Iterator[str]:
             it = row.nodes[node]
             line += f" |{node}: {it.packets / 1e3:.1f}k {it.sent_mb:.0f}/{it.received_mb:.0f}MB"
             line += f" p{it.pushed_mb:.0f} s{it.snapshot_mb:.0f} L{it.bulk_limit_mb:.0f} q{it.queue_ms:.0f}"
+        relays = [f"{node}:p{it.pushed_mb:.0f}x{it.feeds}" for node, it in row.nodes.items() if it.feeds]
+        line += f" | relays {' '.join(relays)}" if relays else ""
         views = [view for second, view in fleet.views if second < row.end]
         lags = [group["lag"] or 0 for view in views[-1:] for group in view["groups"] if group["members"]]
         yield f"{line} | lag {max(lags, default=0)}"

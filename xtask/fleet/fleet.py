@@ -15,7 +15,7 @@ from network import Network, ip
 from settings import Settings
 
 METRIC = re.compile(
-    r"^((?:kore_(?:requests_|socket_bytes|raft_groups|replicas_rec|snapshot_rec|elections_won|events_app|bulk_)"
+    r"^((?:kore_(?:requests_|socket_bytes|raft_groups|replicas_rec|snapshot_rec|elections_won|events_app|bulk_|relay_)"
     r"|process_)\S*) (\S+)$",
     re.M,
 )

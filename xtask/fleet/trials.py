@@ -249,7 +249,7 @@ def replay(fleet: Fleet) -> None:
 
 @trial(Settings(seconds=25, groups=30, reads=30))
 def crowd(fleet: Fleet) -> None:
-    """Thirty groups, and not ten, read every partition. The hot partition's replicas cannot feed them all."""
+    """Thirty groups, and not ten, read every partition. The hot partition's replicas need relays to feed them."""
 
 
 @trial(Settings(seconds=22, filler=0))

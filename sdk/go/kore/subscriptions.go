@@ -325,14 +325,14 @@ func (r *router) findLeader(g group) (uint32, *NotAttemptedError) {
 }
 
 // chooseFollower returns a follower that is not suspected, or 0. The leader's preference comes first,
-// because it spreads readers evenly.
-func (r *router) chooseFollower(g group, leader, preferred uint32) (chosen uint32) {
+// because it spreads readers evenly. It may be a relay, which has no replica.
+func (r *router) chooseFollower(g group, leader, preferred uint32) uint32 {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for _, id := range r.clusterMap.Load().replicas(g) {
-		if n := r.nodes[id]; n != nil && id != leader && !n.isSuspect.Load() && (chosen == 0 || id == preferred) {
-			chosen = id
+	for _, id := range append([]uint32{preferred}, r.clusterMap.Load().replicas(g)...) {
+		if n := r.nodes[id]; n != nil && id != leader && !n.isSuspect.Load() {
+			return id
 		}
 	}
-	return chosen
+	return 0
 }

@@ -558,7 +558,8 @@ type TailRequest struct {
 	// readers. Subscribe to that partition on a follower, with `follower_read`.
 	Direct bool `protobuf:"varint,5,opt,name=direct,proto3" json:"direct,omitempty"`
 	// Used with `direct`. The node serves the partitions from its own replicas, even where it is not
-	// the leader. It stops a partition with `not_leader` once the leader would serve it better.
+	// the leader. It stops a partition with `not_leader` once the leader would serve it better. A node
+	// with no replica serves as a relay, from an offset only, and its first page waits for an event.
 	FollowerRead  bool `protobuf:"varint,6,opt,name=follower_read,json=followerRead,proto3" json:"follower_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -708,7 +709,7 @@ type PartitionStop struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Reason    *NotAttempted          `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// With `busy`: the follower that the leader suggests, to spread readers evenly. Any other
+	// With `busy`: the follower or relay that the leader suggests, to spread readers evenly. Any
 	// follower also works. It is like Kafka's preferred read replica.
 	PreferredFollower *uint32 `protobuf:"varint,3,opt,name=preferred_follower,json=preferredFollower,proto3,oneof" json:"preferred_follower,omitempty"`
 	unknownFields     protoimpl.UnknownFields

@@ -88,8 +88,8 @@ export class Router {
   }
 
   chooseFollower(group: number, leader: number, preferred?: number): number | undefined {
-    const healthy = this.map.replicas(group).filter((id) => id !== leader && this.#ifHealthy(id));
-    return healthy.find((id) => id === preferred) ?? healthy[0];
+    // The leader's preference comes first. It may be a relay, which has no replica.
+    return [preferred ?? 0, ...this.map.replicas(group)].find((id) => id !== leader && this.#ifHealthy(id));
   }
 
   /** Handles `not_leader`. Leaderships tend to move together, so it refreshes from the sender too. */

@@ -338,6 +338,12 @@ impl Client {
         Ok(description.await?.leaders)
     }
 
+    /// Like [`Self::leaders_at`], for a member, on the connection that the client keeps.
+    #[doc(hidden)]
+    pub async fn leaders_on(&self, node: NodeId) -> Option<Vec<Leadership>> {
+        Some(self.driver.grpc(node).await?.describe(u64::MAX).await.ok()?.leaders)
+    }
+
     /// Tells the node to set cluster time to the wall clocks, and to tell the other nodes. Lifetimes
     /// keep their length, except that a stop of all machines now counts.
     ///

@@ -80,7 +80,5 @@ pub use scan::{ScanCursor, TablePage, TableSize};
 pub use tail::{ConsumerRecord, Pages, Tail};
 pub use transport::Grpc;
 #[doc(hidden)]
-pub use transport::Resolved;
-#[doc(hidden)]
-pub use transport::{Connecting, Detour};
+pub use transport::{Connecting, Detour, PushReader, Resolved};
 pub use users::UserAltered;

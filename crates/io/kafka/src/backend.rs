@@ -201,6 +201,15 @@ pub trait BrokerBackend: Send + Sync + 'static {
         from: Offset,
     ) -> Option<Page>;
 
+    /// The follower that should serve the watcher's `nth` partition, because this node leads it and
+    /// sends too much. It goes by the pages that the watcher has been told of.
+    fn better_replica(
+        &self,
+        watcher: &Self::Watcher,
+        nth: usize,
+        topic_partition: &TopicPartition,
+    ) -> Option<NodeId>;
+
     /// Starts watching these partitions of a stream. Each starts out marked as changed.
     fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Self::Watcher;
 }
@@ -213,6 +222,9 @@ pub trait PartitionWatcher: Send + Sync {
     /// Returns and clears the mark of the `nth` partition. Read the partition after this call, or
     /// an append in between would be missed.
     fn take_changed(&self, nth: usize) -> bool;
+
+    /// Records that a consumer which could be sent to a follower gets this page of the `nth` partition.
+    fn note_page(&self, nth: usize, page: &Page);
 }
 
 /// Which of a user's earlier bytes a request waits for.

@@ -57,7 +57,7 @@ pub enum TailRole {
     Any,
     /// The node stops the partitions that it does not lead, and those that a follower should serve.
     Leader,
-    /// The node serves them from its own replicas, until their leaders would serve them better.
+    /// The node serves them from its own replicas, or else as a relay, until their leaders would serve them better.
     Follower,
 }
 
@@ -75,7 +75,7 @@ pub struct Push {
 pub struct PartitionStop {
     pub partition: StreamPartition,
     pub reason: NotAttempted,
-    /// The follower that the leader suggests, like Kafka's preferred read replica.
+    /// The follower or relay that the leader suggests, like Kafka's preferred read replica.
     pub preferred_follower: Option<NodeId>,
 }
 

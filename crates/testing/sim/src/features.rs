@@ -28,6 +28,9 @@ pub struct Features {
     /// Keep old events in an object store that has faults. With no other feature, some runs take backups, or end with a recovery
     #[arg(long)]
     pub tier: bool,
+    /// Add readers that leaders send to relays
+    #[arg(long)]
+    pub relays: bool,
     /// Have fewer faults, and end every run with `trust-disk` or `recover`
     #[arg(long, conflicts_with = "timers")]
     pub recovery: bool,
@@ -53,6 +56,7 @@ impl Features {
             tier: draw(),
             recovery,
             memory: draw() && recovery,
+            relays: draw(),
         }
     }
 }

@@ -196,6 +196,9 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
         .then(|| KeyedWriter::new(SimRng::new(seed.rotate_left(8) ^ 5), &mut world));
     let mut writer = writer.transpose()?;
     let mut tiering = features.tier.then(|| Tiering::new(seed, &mut world)).transpose()?;
+    if features.relays {
+        world.add_relayed_readers(seed);
+    }
     if let Some(timers) = timers.as_mut().filter(|_| features.doubt) {
         timers.run_through_a_doubt(&mut world)?;
     }
@@ -247,6 +250,9 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
         consumers.catch_up(&mut world)?;
     }
     world.recover_and_judge()?;
+    if features.relays {
+        world.check_relayed_readers_catch_up()?;
+    }
     let transactions = transactions.map_or(Ok(0), |it| it.judge(&mut world))?;
     tiering.iter().try_for_each(|it| it.judge(&mut world))?;
     world.cluster.store.iter_mut().for_each(|store| store.set_healed(false));

@@ -115,8 +115,9 @@ class Router:
         return node
 
     def choose_follower(self, group: int, leader: int, preferred: int) -> int | None:
-        healthy = [id for id in self.map.replicas(group) if id != leader and self._is_healthy(id)]
-        return preferred if preferred in healthy else next(iter(healthy), None)
+        """The leader's preference comes first. It may be a relay, which has no replica."""
+        candidates = (preferred, *self.map.replicas(group))
+        return next((id for id in candidates if id != leader and self._is_healthy(id)), None)
 
     def _is_healthy(self, id: int) -> bool:
         return id in self.nodes and self.nodes[id].suspected_at is None

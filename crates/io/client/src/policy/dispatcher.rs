@@ -221,6 +221,13 @@ impl<W> Dispatcher<W> {
         replicas.copied().filter(|&it| Some(it) != leader && !router.is_suspect(it)).collect()
     }
 
+    /// The nodes that may take a reader from the group's leader: its followers, and any member that it
+    /// has `named`, which may be a relay.
+    pub fn servers(&self, group: GroupId, named: Option<NodeId>) -> Vec<NodeId> {
+        let is_usable = |it: &NodeId| self.map().ring.contains(it) && !self.router.is_suspect(*it);
+        self.followers(group).into_iter().chain(named.filter(is_usable)).collect()
+    }
+
     /// Handles a node's response that it does not lead the group. Leaderships tend to move
     /// together, so if that is unexpected, the metadata is refreshed from that node too.
     pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) {

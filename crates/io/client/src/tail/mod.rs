@@ -10,17 +10,18 @@
 mod queue;
 mod task;
 
+use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt};
-use kore_model::{Invalid, Name, StreamId, StreamInfo, StreamPartition};
+use kore_model::{Invalid, Name, NodeId, StreamId, StreamInfo, StreamPartition};
 use kore_records::Record;
-use kore_wire::{Page, PageRecords, ReadPosition, Start};
+use kore_wire::{Page, PageRecords, ReadPosition, Start, TailRequest};
 
 use self::task::TailTask;
-use crate::transport::AbortOnDrop;
+use crate::transport::{AbortOnDrop, PushReader};
 use crate::{Client, Error};
 
 /// A [`Stream`] of events.
@@ -106,6 +107,12 @@ impl Client {
             return Err(Invalid::UnknownStream(name).into());
         }
         Ok(pages)
+    }
+
+    /// Subscribes at one node, with no retry. It is for a relay's feed.
+    #[doc(hidden)]
+    pub async fn pushes_from(&self, node: NodeId, request: TailRequest) -> io::Result<PushReader> {
+        PushReader::open(&self.driver.member(&self.map(), node), request).await
     }
 
     async fn open_tail(

@@ -198,7 +198,7 @@ impl TailTask {
             let group = map.group_of(map.catalog.cluster_partition(&self.stream, partition)?);
             match reason {
                 NotAttempted::Busy { .. } => {
-                    let followers = self.client.driver.with(|it| it.followers(group));
+                    let followers = self.client.driver.with(|it| it.servers(group, follower));
                     let now = self.client.driver.now();
                     if let Some(follower) = self.choice.choose(now, follower, &followers) {
                         self.subscriptions.prefer_follower(id, partition, follower);

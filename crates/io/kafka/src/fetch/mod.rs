@@ -42,6 +42,8 @@ const ERROR_DELAY: Duration = Duration::from_millis(20);
 const CATCH_UP_TIME: Duration = Duration::from_secs(2);
 /// No node's rack has a longer name.
 const RACK_BYTES_MAX: usize = 300;
+/// The first version whose response can name a preferred read replica.
+const PREFERRED_REPLICA_VERSION: i16 = 11;
 /// The session epochs that make a request a full fetch, rather than an incremental one.
 const OPENS_SESSION: i32 = 0;
 const WANTS_NO_SESSION: i32 = -1;
@@ -60,6 +62,7 @@ struct FetchParams {
     min_bytes: usize,
     max_bytes: usize,
     rack: Option<Name>,
+    may_deal: bool,
 }
 
 impl<H: BrokerBackend> Default for FetchSession<H> {
@@ -110,7 +113,7 @@ impl<H: BrokerBackend> FetchSession<H> {
             OPENS_SESSION => Some((rand::random_range(1..=i32::MAX), 1)),
             epoch => Some((request.session_id, epoch.checked_add(1).unwrap_or(1))),
         };
-        let params = FetchParams::of(request);
+        let params = FetchParams::of(request, head.version);
         drop(claim);
         let mut permits = Vec::new();
         let bytes =
@@ -148,6 +151,7 @@ impl<H: BrokerBackend> FetchSession<H> {
             broker,
             map,
             rack,
+            may_deal: params.may_deal,
             room,
             bytes_read: 0,
             has_errors,
@@ -181,13 +185,14 @@ impl<H: BrokerBackend> FetchSession<H> {
 }
 
 impl FetchParams {
-    fn of(request: FetchRequest) -> Self {
+    fn of(request: FetchRequest, version: i16) -> Self {
         let rack = request.rack_id.as_str();
         Self {
             deadline: Instant::now() + millis(request.max_wait_ms).min(limits::TIMEOUT),
             min_bytes: request.min_bytes.max(0) as usize,
             max_bytes: request.max_bytes.max(0) as usize,
             rack: (1..=RACK_BYTES_MAX).contains(&rack.len()).then(|| rack.into()),
+            may_deal: rack.is_empty() && version >= PREFERRED_REPLICA_VERSION,
         }
     }
 }

@@ -15,7 +15,7 @@ use super::lacking::{LackingRead, LackingReads, ReadBasis};
 use super::response::{PartitionResponse, TopicRef};
 use crate::leaders::live_replicas;
 use crate::response::UNCOUNTED_BYTES;
-use crate::{Broker, BrokerBackend, TopicPartition};
+use crate::{Broker, BrokerBackend, PartitionWatcher, TopicPartition};
 
 /// What a fetch session remembers about one partition, and what the current fetch has read from it.
 pub struct SessionPartition {
@@ -66,6 +66,8 @@ pub struct FetchContext<'a, H> {
     pub map: &'a ClusterMap,
     /// The client's `client.rack`.
     pub rack: Option<&'a str>,
+    /// Whether the client can be sent to any follower. One that names a rack wants to stay in it.
+    pub may_deal: bool,
     /// The most bytes of record batches that the response may have.
     pub room: usize,
     pub bytes_read: usize,
@@ -161,8 +163,9 @@ impl SessionPartition {
         if !self.is_requested || self.data.error.is_some() {
             return true;
         }
-        self.data.preferred_replica =
-            self.preferred_read_replica(cx).filter(|_| self.data.batches.is_empty());
+        if self.data.batches.is_empty() && self.data.preferred_replica.is_none() {
+            self.data.preferred_replica = self.preferred_read_replica(watcher, cx);
+        }
         let fits = if self.data.preferred_replica.is_some() {
             Ok(true)
         } else {
@@ -204,11 +207,21 @@ impl SessionPartition {
         })
     }
 
-    /// The replica in the client's rack to which this node redirects the client. Only a leader
-    /// outside that rack redirects, and only for an offset that it has. Java's client does not believe
+    /// The replica to which this node redirects the client: one in its rack, or else one that sends
+    /// less. Only a leader redirects, and only for an offset that it has. Java's client does not believe
     /// a follower that calls an offset out of range, and comes back to hear it from the leader.
-    fn preferred_read_replica<H: BrokerBackend>(&self, cx: &FetchContext<H>) -> Option<NodeId> {
-        let (Broker { backend, .. }, map, rack) = (cx.broker, cx.map, cx.rack?);
+    fn preferred_read_replica<H: BrokerBackend>(
+        &self,
+        watcher: &H::Watcher,
+        cx: &FetchContext<H>,
+    ) -> Option<NodeId> {
+        let (Broker { backend, .. }, map) = (cx.broker, cx.map);
+        let Some(rack) = cx.rack else {
+            let is_live = self.goes_on_from == Some(self.requested.from);
+            let better =
+                || backend.better_replica(watcher, self.index_in_watcher, &self.topic_partition);
+            return (cx.may_deal && is_live).then(better).flatten();
+        };
         let is_in_client_rack = |node: &NodeId| {
             map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
         };
@@ -271,6 +284,9 @@ impl SessionPartition {
             return Ok(true);
         } else if is_too_large {
             return Ok(false);
+        }
+        if cx.may_deal {
+            watcher.note_page(self.index_in_watcher, &page);
         }
         self.needs_read = page.next < page.end;
         (self.data.next, self.goes_on_from) = (Some(page.next), Some(page.next));

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use super::Api;
 use super::offset_allowance::Rows;
 use crate::fanout::cursor::ReadCursor;
-use crate::fanout::notifier::Watcher;
+use crate::fanout::kafka_watcher::KafkaWatcher;
 use crate::security::{Authorizer, Principal};
 use crate::shared::inbox::RequestCost;
 
@@ -63,7 +63,7 @@ impl KafkaBackend {
 }
 
 impl BrokerBackend for KafkaBackend {
-    type Watcher = Watcher;
+    type Watcher = KafkaWatcher;
 
     fn id(&self) -> NodeId {
         self.0.node.id
@@ -336,28 +336,27 @@ impl BrokerBackend for KafkaBackend {
 
     fn cached_page(
         &self,
-        watcher: &Watcher,
+        watcher: &KafkaWatcher,
         nth: usize,
         partition: &TopicPartition,
         from: Offset,
     ) -> Option<Page> {
         let cursor = cursor(partition, Start::Offset(from));
-        let page = cursor.cached_page(&self.0.node, watcher.tail_cache(nth));
+        let page = cursor.cached_page(&self.0.node, watcher.watcher.tail_cache(nth));
         page.filter(|_| self.0.node.view.check_site().is_ok())
     }
 
-    fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Watcher {
-        self.0.fanout.notifier.watch(stream, partitions)
+    fn better_replica(
+        &self,
+        watcher: &KafkaWatcher,
+        nth: usize,
+        partition: &TopicPartition,
+    ) -> Option<NodeId> {
+        watcher.better_replica(&self.0.fanout, nth, partition.cluster_partition)
     }
-}
 
-impl kore_kafka::PartitionWatcher for Watcher {
-    async fn changed(&self) {
-        self.woken().await;
-    }
-
-    fn take_changed(&self, nth: usize) -> bool {
-        self.take_mark(nth)
+    fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> KafkaWatcher {
+        KafkaWatcher::new(self.0.fanout.notifier.watch(stream, partitions))
     }
 }
 

@@ -8,7 +8,7 @@
 //! - the readers of a busy partition, if it has many or the leader's link is full;
 //! - readers who are replaying old events.
 //!
-//! [`super::reader_placement`] then chooses the replica, which may be the leader after all.
+//! [`super::placement`] then chooses the node, which may be the leader after all.
 //!
 //! A follower sends a reader back once the reason is gone, or if the follower itself lags. It also
 //! sends back a reader of a hot partition that is losing ground, which another may have room for. Both
@@ -21,6 +21,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use kore_fanout::RedirectReason;
 use kore_model::{Offset, Timestamp};
 use kore_records::RecordBatch;
 use kore_wire::{KEEP_ALIVE, Page};
@@ -38,6 +39,9 @@ const QUIET_EVENTS: u64 = BUSY_EVENTS / 4;
 const HOT_EVENTS: u64 = 400;
 /// It does so only after this many such reviews in a row, because one may be a mere stall.
 const COOL_REVIEWS: usize = 10;
+/// A hot partition's readers stay for this many quiet reviews, which an election takes. Otherwise they
+/// would all go to the new leader while it has most to do.
+const ELECTION_REVIEWS: usize = 5;
 /// A reader at a follower returns to the leader at one in this many reviews, about once a minute.
 const REBALANCE_REVIEWS: u32 = 600;
 /// How many busy reviews in a row a leader waits, to rule out a burst. The more readers it has, the
@@ -56,6 +60,11 @@ const HOT_FOLLOWER_LAG_MAX: Duration = Duration::from_secs(3);
 const GROUND_PERIOD: Duration = Duration::from_millis(700);
 const LOST_GROUND: Duration = Duration::from_millis(50);
 
+/// A partition's pace is known from pages that span the first time. A gap between two pages counts for at
+/// most the second, since it may have been an election.
+const PACE_SPAN_MIN: Duration = Duration::from_millis(20);
+const PACE_GAP_MAX: Duration = Duration::from_millis(100);
+
 /// The recent progress of one reader in one partition.
 #[derive(Debug, Default)]
 pub struct ReaderStats {
@@ -63,28 +72,50 @@ pub struct ReaderStats {
     events_sent: u64,
     /// The bytes sent to it since then, and in the two periods before.
     bytes_sent: [u64; 3],
+    /// What it would need in order to keep up.
+    pace: Pace,
     /// At a leader, how many reviews in a row found the partition busy.
     busy_reviews: usize,
-    /// At a follower, whether the last review found that no events had been sent.
-    was_idle: bool,
+    /// At a follower, how many reviews in a row found the partition quiet.
+    quiet_reviews: usize,
     /// At a follower, how many reviews in a row found under half of [`HOT_EVENTS`]. It is `None`
     /// until one has found the partition hot.
     cool_reviews: Option<usize>,
     /// How many events lay beyond the reader's last page. It is `None` before the first page.
     events_left: Option<u64>,
     has_replayed: bool,
-    /// At a follower, the time of the first record batch in the reader's last page.
+    /// The time of the first record batch in the reader's last page.
     last_page_time: Option<Timestamp>,
     /// At a follower, when the current [`GROUND_PERIOD`] began, and how far behind the reader then was.
     earlier_lag: Option<(Timestamp, Duration)>,
 }
 
-/// Why a leader would rather that a follower served a reader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RedirectReason {
-    Replay,
-    Hot,
-    Crowded,
+/// A partition's bytes and events for each second of their own times. What a reader is sent in a second
+/// is more while it catches up, and less while a link is full.
+#[derive(Debug, Default)]
+struct Pace {
+    /// The time of the last page, and its bytes and events.
+    last: Option<(Timestamp, [u64; 2])>,
+    /// The seconds, bytes and events of the pages before it. Older ones count for less.
+    sums: [f64; 3],
+}
+
+impl Pace {
+    fn record(&mut self, time: Timestamp, bytes: u64, events: u64) {
+        let Some((began, [bytes, events])) = self.last.replace((time, [bytes, events])) else {
+            return;
+        };
+        let seconds = (time - began).min(PACE_GAP_MAX).as_secs_f64();
+        let kept = (-seconds).exp();
+        let added = [seconds, bytes as f64, events as f64];
+        self.sums = std::array::from_fn(|nth| kept * self.sums[nth] + added[nth]);
+    }
+
+    fn per_second(&self) -> Option<(u64, u64)> {
+        let [seconds, bytes, events] = self.sums;
+        (seconds >= PACE_SPAN_MIN.as_secs_f64())
+            .then(|| ((bytes / seconds) as u64, (events / seconds) as u64))
+    }
 }
 
 impl ReaderStats {
@@ -92,21 +123,30 @@ impl ReaderStats {
         self.events_left.is_some()
     }
 
+    /// Whether a leader's last review found the partition busy.
+    pub fn is_busy(&self) -> bool {
+        self.busy_reviews > 0
+    }
+
     /// Records that `page` was sent to the reader.
-    pub fn record_page(&mut self, page: &Page, is_at_follower: bool) {
+    pub fn record_page(&mut self, page: &Page) {
         let Page { first: Offset(first), next: Offset(next), end: Offset(end), .. } = *page;
-        self.events_sent += (next - first).max((page.batches.len() / EVENT_BYTES) as u64);
+        let events = (next - first).max((page.batches.len() / EVENT_BYTES) as u64);
+        self.events_sent += events;
         self.bytes_sent[0] += page.batches.len() as u64;
         self.events_left = Some(end.saturating_sub(next));
         self.has_replayed |= self.is_replaying();
-        if is_at_follower && let Ok(batch) = RecordBatch::peek(&page.batches) {
+        if let Ok(batch) = RecordBatch::peek(&page.batches) {
             self.last_page_time = Some(batch.time);
+            self.pace.record(batch.time, page.batches.len() as u64, events);
         }
     }
 
-    /// The reader's bytes a second, between the last three reviews.
+    /// The reader's bytes a second. That is the partition's, unless the reader is replaying.
     pub fn rate(&self) -> u64 {
-        ((self.bytes_sent[1] + self.bytes_sent[2]) as f64 / (2 * KEEP_ALIVE).as_secs_f64()) as u64
+        let sent =
+            (self.bytes_sent[1] + self.bytes_sent[2]) as f64 / (2 * KEEP_ALIVE).as_secs_f64();
+        self.pace.per_second().filter(|_| !self.is_replaying()).map_or(sent as u64, |it| it.0)
     }
 
     /// Begins a review, and returns the events sent since the last.
@@ -123,7 +163,10 @@ impl ReaderStats {
         is_hot: impl FnOnce() -> bool,
         is_link_full: bool,
     ) -> Option<RedirectReason> {
-        let events_sent = self.review();
+        // A full link gives a reader little, however busy its partition is.
+        let is_held_back = is_link_full && self.events_left.is_some_and(|it| it > 0);
+        let due = self.pace.per_second().filter(|_| is_held_back).map_or(0, |it| it.1);
+        let events_sent = self.review().max((due as f64 * KEEP_ALIVE.as_secs_f64()) as u64);
         let is_busy = events_sent >= BUSY_EVENTS;
         self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
         let waited = self.busy_reviews.min(*REDIRECT_AFTER_REVIEWS.end());
@@ -148,11 +191,10 @@ impl ReaderStats {
             HOT_EVENTS.. => Some(0),
             _ => self.cool_reviews.map(|it| if events_sent < HOT_EVENTS / 2 { it + 1 } else { 0 }),
         };
+        self.quiet_reviews = if events_sent < QUIET_EVENTS { self.quiet_reviews + 1 } else { 0 };
         // A long pause between pushes can leave one review without any, however busy the partition.
-        let is_paused =
-            !std::mem::replace(&mut self.was_idle, events_sent == 0) && events_sent == 0;
-        let is_quiet =
-            (events_sent < QUIET_EVENTS && !is_paused) || self.cool_reviews >= Some(COOL_REVIEWS);
+        let patience = if self.is_hot() { ELECTION_REVIEWS } else { usize::from(events_sent == 0) };
+        let is_quiet = self.quiet_reviews > patience || self.cool_reviews >= Some(COOL_REVIEWS);
         let lag_max = if self.is_hot() { HOT_FOLLOWER_LAG_MAX } else { FOLLOWER_LAG_MAX };
         let is_late = self.last_page_time.is_some_and(|time| time + lag_max < now);
         (self.is_losing_ground(now) && !is_link_full)
@@ -175,7 +217,7 @@ impl ReaderStats {
     /// Whether a reader at a follower returns to be redirected afresh, given a new random number at
     /// each review. Without this, a follower that once stalled would never get its readers back.
     pub fn should_rebalance(&self, random: u32) -> bool {
-        self.events_left == Some(0) && random.is_multiple_of(REBALANCE_REVIEWS)
+        self.events_left == Some(0) && is_due_to_rebalance(random)
     }
 
     /// Whether a follower on a slow node sends this reader back. It keeps the readers of a hot
@@ -194,6 +236,11 @@ impl ReaderStats {
     }
 }
 
+/// Whether a review of a follower or a relay, with this new random number, is the one in a minute.
+pub fn is_due_to_rebalance(random: u32) -> bool {
+    random.is_multiple_of(REBALANCE_REVIEWS)
+}
+
 #[cfg(test)]
 mod tests {
     use kore_model::{Event, StreamPartition};
@@ -207,7 +254,7 @@ mod tests {
             ([0, events, events + events_left].map(Offset), vec![]);
         kore_records::encode(first, NOW, &[Event::default()], &mut batches);
         let (partition, batches) = (StreamPartition(0), batches.into());
-        stats.record_page(&Page { partition, first, next, end, batches }, true);
+        stats.record_page(&Page { partition, first, next, end, batches });
     }
 
     /// After how many reviews a leader redirects a reader that is sent `events` before each.
@@ -271,11 +318,37 @@ mod tests {
     #[test]
     fn one_review_without_a_push_does_not_send_a_reader_back() {
         let mut at_follower = ReaderStats::default();
-        let returns = [5000, 0, 5000, 0, 0].map(|events| {
+        let returns = [300, 0, 300, 0, 0].map(|events| {
             send(&mut at_follower, events, 0);
             at_follower.should_return(NOW, false)
         });
         assert_eq!(returns, [false, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_hot_partitions_reader_stays_through_an_election_but_no_longer() {
+        let mut at_follower = ReaderStats::default();
+        let election = [5000, 10, 0, 0, 0, 5000];
+        let returned_at = election.into_iter().chain([0; 99]).position(|events| {
+            send(&mut at_follower, events, 0);
+            at_follower.should_return(NOW, false)
+        });
+        assert_eq!(returned_at, Some(election.len() + ELECTION_REVIEWS));
+    }
+
+    #[test]
+    fn a_reader_that_a_full_link_holds_back_is_judged_by_its_partitions_pace() {
+        let mut stats = ReaderStats::default();
+        // In each 100 ms it is sent 10 ms of the partition, which has 5,000 events a second.
+        let reasons = [0, 1, 2, 3].map(|nth| {
+            let (first, mut batches) = (Offset(50 * nth), Vec::new());
+            let events = vec![Event::default(); 50];
+            kore_records::encode(first, Timestamp(10 * nth), &events, &mut batches);
+            let (partition, next, end) = (StreamPartition(0), Offset(first.0 + 50), Offset(9000));
+            stats.record_page(&Page { partition, first, next, end, batches: batches.into() });
+            stats.should_redirect(|| 10, || true, true)
+        });
+        assert_eq!(reasons, [None, None, None, Some(RedirectReason::Hot)]);
     }
 
     #[test]
@@ -289,7 +362,7 @@ mod tests {
         ] {
             let mut stats = ReaderStats::default();
             let reasons = [0; 2].map(|_| {
-                stats.record_page(&page, false);
+                stats.record_page(&page);
                 stats.should_redirect(|| 10, || is_hot, is_link_full)
             });
             assert_eq!((reasons, stats.rate()), ([None, reason], 7_000_000));

@@ -11,8 +11,8 @@
 //!
 //! A reader that is further behind reads from disk through the [`cold_reader`]. If this replica has
 //! a hole there, the page comes from a peer by [`remote_read`], and [`backfill`] fills the hole in
-//! the background. A busy leader sends readers to its followers ([`follower_reads`]). Events that
-//! have moved to the object store come from there ([`tier_read`]).
+//! the background. A busy leader sends readers ([`follower_reads`]) to its followers, or to a node with
+//! no replica, which then acts as a [`relay`]. Events that have moved to the object store come from there ([`tier_read`]).
 //!
 //! See `journal/tails.md` and `journal/fan-out.md`.
 
@@ -23,9 +23,12 @@ pub mod cursor;
 pub mod fetch;
 pub mod follower_reads;
 pub mod framed_tail;
+pub mod kafka_watcher;
 pub mod notifier;
+pub mod placement;
 pub mod read_index;
-pub mod reader_placement;
+pub mod relay;
+pub mod relay_feed;
 pub mod remote_read;
 pub mod subscription;
 pub mod tail;
@@ -35,12 +38,13 @@ pub mod tier_read;
 use std::sync::Arc;
 
 use kore_budget::{ClientMemory, FairPool};
+use kore_fanout::ReaderPlacement;
 use parking_lot::Mutex;
 
 use self::cold_reader::ColdReader;
 use self::notifier::Notifier;
 use self::read_index::LeaderEnds;
-use self::reader_placement::ReaderPlacement;
+use self::relay::RelayRings;
 use self::remote_read::UnresponsivePeers;
 use crate::disk::gauges::ResourceGauges;
 use crate::os::sockets::DescriptorLimit;
@@ -67,6 +71,7 @@ pub struct Fanout {
     relay_connections: FairPool,
     unresponsive_peers: UnresponsivePeers,
     reader_placement: Mutex<ReaderPlacement>,
+    pub rings: RelayRings,
 }
 
 impl Fanout {
@@ -83,6 +88,7 @@ impl Fanout {
             forwarder,
             gauges,
             cold_reader: ColdReader::new(&memory),
+            rings: RelayRings::new(&memory),
             memory,
             tier,
             subscriptions: FairPool::new(SUBSCRIPTIONS_MAX),

@@ -99,7 +99,7 @@ impl Fanout {
         }
     }
 
-    async fn ask_leader(
+    pub(super) async fn ask_leader(
         &self,
         leader: NodeId,
         term: Term,

@@ -15,23 +15,20 @@ use futures::channel::mpsc::UnboundedSender;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use kore_control::ClusterMap;
-use kore_model::{Invalid, Name, NodeId, NotAttempted, Offset, PartitionId, StreamId};
-use kore_node::LinkReport;
+use kore_model::{Invalid, Name, NotAttempted, Offset, StreamId};
 use kore_wire::{KEEP_ALIVE, Page, PartitionStop, Push, ReadPosition, Start, TailRole};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::Fanout;
 use super::cursor::ReadCursor;
-use super::follower_reads::{ReaderStats, RedirectReason};
+use super::follower_reads::ReaderStats;
 use super::notifier::Watcher;
-use crate::os::clock;
 use crate::security::Principal;
-use crate::shared::bulk::LinkView;
 use crate::shared::inbox::BUSY;
 
 /// A push takes no further pages once it is this large.
-const PUSH_BYTES: usize = 512 << 10;
+pub(super) const PUSH_BYTES: usize = 512 << 10;
 /// The most remote reads that one subscription has in flight. Each may hold [`PUSH_BYTES`].
 const REMOTE_READS_MAX: usize = 4;
 /// The most partitions of one subscription that ask their leaders for an end offset at once.
@@ -265,8 +262,7 @@ impl LocalSubscription {
                 // subscribe again in the leader's role.
                 TailRole::Follower
                     if stats.should_return(now, links.own.is_full)
-                        || (links.is_holding
-                            && self.fanout.gives_up_reader(cluster_partition, &links))
+                        || self.fanout.gives_up_reader(&links)
                         || stats.should_rebalance(rand::random())
                         || leader() == Some(node.id)
                         || (stats.should_leave_slow_node() && node.view.is_slow(node.id)) =>
@@ -338,7 +334,7 @@ impl LocalSubscription {
                     self.watcher.mark_unread(nth);
                 }
                 let must_send = !subscribed.stats.has_sent_page() || !page.is_empty();
-                subscribed.stats.record_page(&page, self.role == TailRole::Follower);
+                subscribed.stats.record_page(&page);
                 if must_send {
                     push.pages.push(page);
                 }
@@ -348,40 +344,6 @@ impl LocalSubscription {
                 self.partitions[nth] = None;
             }
         }
-    }
-}
-
-impl Fanout {
-    /// Picks the follower for a reader of `rate` bytes a second, unless the leader should keep it. It skips
-    /// slow nodes, unless the partition is hot: the fewer replicas share its readers, the slower those become.
-    fn place(
-        &self,
-        partition: PartitionId,
-        reason: RedirectReason,
-        rate: u64,
-        links: &LinkView,
-    ) -> Option<NodeId> {
-        let mut followers = self.other_replicas(partition, links);
-        let is_hot = self.node.hot_partitions.contains(partition);
-        followers.retain(|&(node, _)| is_hot || !self.node.view.is_slow(node));
-        self.reader_placement.lock().place(reason, rate, links.own, &followers, clock::instant())
-    }
-
-    fn gives_up_reader(&self, partition: PartitionId, links: &LinkView) -> bool {
-        let others = self.other_replicas(partition, links);
-        self.reader_placement.lock().gives_up_reader(&others, clock::instant())
-    }
-
-    /// The partition's other replicas whose nodes have been heard lately, with their links.
-    fn other_replicas(
-        &self,
-        partition: PartitionId,
-        links: &LinkView,
-    ) -> Vec<(NodeId, LinkReport)> {
-        let map = self.node.view.borrow_map();
-        let replicas =
-            map.placement(self.node.group_of(partition)).map_or(&[][..], |it| &it.replicas);
-        links.neighbours.iter().copied().filter(|(node, _)| replicas.contains(node)).collect()
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::future::join_all;
@@ -23,12 +24,17 @@ use tokio::time::timeout;
 use super::Fanout;
 use super::cursor::ReadCursor;
 use super::fetch::not_attempted;
+use super::relay::RelaySubscription;
 use super::subscription::{LocalSubscription, find_stream};
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
 use crate::shared::bulk::BulkBudget;
 use crate::shared::inbox::BUSY;
 use crate::shared::node::Node;
+
+/// A client may leave a follower or a relay after 60 ms of silence. With this it does so only if the node
+/// has stopped, and not for an election or a full link.
+const FOLLOWER_KEEP_ALIVE: Duration = Duration::from_millis(30);
 
 type Pushes = BoxStream<'static, Push>;
 
@@ -69,16 +75,13 @@ impl Fanout {
         let map = newer.ok().filter(|it| find_stream(it, &name, Some(id)).is_ok()).unwrap_or(map);
         let count = count_partitions(self.node.clone(), name.clone(), id);
         let (mut cursors, mut elsewhere, mut stops) = (Vec::new(), Vec::new(), Vec::new());
+        let mut from_rings = Vec::new();
+        let is_held =
+            |it: &ReadCursor| self.node.has_replica(&map, self.node.group_of(it.cluster_partition));
         for position in from {
             match ReadCursor::new(&map, &name, position) {
-                Ok(cursor)
-                    if direct
-                        || self
-                            .node
-                            .has_replica(&map, self.node.group_of(cursor.cluster_partition)) =>
-                {
-                    cursors.push(cursor);
-                }
+                Ok(cursor) if role == TailRole::Leader || is_held(&cursor) => cursors.push(cursor),
+                Ok(cursor) if direct => from_rings.push(cursor),
                 Ok(_) => elsewhere.push(position),
                 Err(why) => stops.push(PartitionStop::new(position.partition, why.into())),
             }
@@ -104,14 +107,23 @@ impl Fanout {
         let local = stream::unfold(local, async |mut local| Some((local.next().await?, local)));
         let refused = (!stops.is_empty()).then_some(Push { stops, ..Push::default() });
         let served = stream::select(local, relayed.flatten_unordered(None));
+        let has_rings = !from_rings.is_empty();
+        let served = stream::select(served, self.pushes_from_rings(principal, from_rings));
         let pushes = stream::iter(refused).chain(served).boxed();
+        let periods = keep_alive_periods(role, has_rings);
         let pushes = if stream_id.is_none() { doubt_own_map(pushes) } else { pushes };
         let pushes = self.node.network_delay.pushes(within_budget(self.node.bulk.clone(), pushes));
         let Some((name, from)) = to_recheck else {
-            return keep_alive(pushes, permit).map(count).boxed();
+            return keep_alive(pushes, periods, permit).map(count).boxed();
         };
-        let pushes = keep_alive(throttle(self.node.clone(), principal.clone(), pushes), permit);
+        let pushes =
+            keep_alive(throttle(self.node.clone(), principal.clone(), pushes), periods, permit);
         while_allowed(self.node.clone(), principal.clone(), name, from, pushes.map(count).boxed())
+    }
+
+    fn pushes_from_rings(self: &Arc<Self>, reader: &Principal, cursors: Vec<ReadCursor>) -> Pushes {
+        let relay = RelaySubscription::new(self.clone(), reader.clone(), cursors);
+        stream::unfold(relay, async |mut relay| Some((relay.next().await?, relay))).boxed()
     }
 
     /// Resolves each [`Start::End`] to an offset, or stops its partition. A relay would do so only after
@@ -262,11 +274,23 @@ fn stop_all(from: &[ReadPosition], why: NotAttempted) -> Push {
     Push { stops: from.iter().map(stop).collect(), ..Push::default() }
 }
 
+/// The period of keep-alives before the first push, and after it. A follower may take long to catch up,
+/// and its reader should not wait for that.
+fn keep_alive_periods(role: TailRole, is_relay: bool) -> [Duration; 2] {
+    match role {
+        TailRole::Follower if is_relay => [FOLLOWER_KEEP_ALIVE; 2],
+        TailRole::Follower => [KEEP_ALIVE, FOLLOWER_KEEP_ALIVE],
+        TailRole::Any | TailRole::Leader => [KEEP_ALIVE; 2],
+    }
+}
+
 /// Sends an empty push whenever the stream is idle, and holds the permit until it is dropped.
-fn keep_alive(pushes: Pushes, permit: FairPermit) -> Pushes {
-    let next = async |(mut pushes, permit): (Pushes, _)| {
-        let push = timeout(KEEP_ALIVE, pushes.next()).await.unwrap_or(Some(Push::default()));
-        Some((push?, (pushes, permit)))
+fn keep_alive(pushes: Pushes, [first, later]: [Duration; 2], permit: FairPermit) -> Pushes {
+    let next = move |(mut pushes, period, permit): (Pushes, _, _)| async move {
+        Some(match timeout(period, pushes.next()).await {
+            Ok(push) => (push?, (pushes, later, permit)),
+            Err(_) => (Push::default(), (pushes, period, permit)),
+        })
     };
-    stream::unfold((pushes, permit), next).boxed()
+    stream::unfold((pushes, first, permit), next).boxed()
 }

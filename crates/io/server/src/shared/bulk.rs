@@ -48,6 +48,13 @@ pub struct LinkView {
     pub neighbours: Arc<[(NodeId, LinkReport)]>,
 }
 
+impl LinkView {
+    /// The neighbour's report, if it has been heard lately.
+    pub fn of(&self, node: NodeId) -> Option<LinkReport> {
+        self.neighbours.iter().find(|it| it.0 == node).map(|it| it.1)
+    }
+}
+
 /// Counts a sender as waiting until it is dropped.
 struct Waiting<'a>(&'a BulkBudget, Instant);
 

@@ -255,6 +255,10 @@ impl BrokerBackend for RigHost {
         None
     }
 
+    fn better_replica(&self, _: &Mute, _: usize, _: &TopicPartition) -> Option<NodeId> {
+        None
+    }
+
     fn watch(&self, _: StreamId, _: Vec<PartitionId>) -> Mute {
         Mute
     }
@@ -268,4 +272,6 @@ impl PartitionWatcher for Mute {
     fn take_changed(&self, _: usize) -> bool {
         true
     }
+
+    fn note_page(&self, _: usize, _: &Page) {}
 }

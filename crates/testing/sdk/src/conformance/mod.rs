@@ -17,6 +17,7 @@ mod random_members;
 mod readers;
 mod recording;
 mod relay;
+mod relay_tail;
 mod relayed;
 mod resets;
 mod rotation;
@@ -117,6 +118,7 @@ impl Args {
             return Ok(());
         }
         resets::run(&self.libraries).await?;
+        relay_tail::run(&self.libraries).await?;
         shares::run(&self.libraries).await?;
         fast_gets::run(&self.libraries).await?;
         if self.scripted {

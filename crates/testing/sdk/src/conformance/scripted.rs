@@ -7,24 +7,30 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{SinkExt, StreamExt};
-use kore_control::{ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId};
+use kore_control::{
+    ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
+};
 use kore_model::{
-    NodeId, PartitionId, RaftGroupId, Receipt, Request, Response, Share, Ticket, WriteResult,
+    NodeId, PartitionId, RaftGroupId, Receipt, Request, Response, Retention, Share, Ticket,
+    WriteResult,
 };
 use kore_sdk_tests::messages::Key;
-use kore_wire::{CallResponse, ClusterDescription, PipelineRequest, framed, pb};
+use kore_wire::{CallResponse, ClusterDescription, PipelineRequest, framed, pb, pushes};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use super::proxy::read_opening;
+use super::relay_tail;
 use crate::driver::{Access, Driver, Library};
 
 /// Each leads one Raft group.
 pub const NODES: u32 = 12;
 /// The partition of all gets that [`FastGets`] answers.
 pub const CONFIRMED_PARTITION: PartitionId = PartitionId(0);
+/// It has one partition, whose tails [`relay_tail::answer`] serves.
+pub const STREAM: &str = "payments";
 
 pub struct ScriptedCluster {
     map: Arc<ClusterMap>,
@@ -86,9 +92,12 @@ impl ScriptedCluster {
         let (partitions, raft_groups) = (2 * NODES, Some(NODES));
         let settings =
             ClusterSettings { partitions, raft_groups, nodes: NODES, ..ClusterSettings::default() };
-        let map = ClusterMap::bootstrap(ClusterId(1), settings, members).into();
+        let mut map = ClusterMap::bootstrap(ClusterId(1), settings, members);
+        let (name, retention) = (STREAM.into(), Retention::default());
+        let change = MetadataChange::CreateStream { name, partitions: Some(1), retention };
+        map.apply(MetadataProposal { token: 1, change })?;
         let cluster = Arc::new(Self {
-            map,
+            map: map.into(),
             is_resetting: <_>::default(),
             dials: <_>::default(),
             shares: <_>::default(),
@@ -161,6 +170,17 @@ impl ScriptedCluster {
         Ok(())
     }
 
+    async fn serve_tail(&self, node: NodeId, socket: TcpStream) -> Result<()> {
+        let (mut requests, mut pushes) = framed::split::<pb::TailRequest, pb::Push>(socket);
+        let Some(request) = requests.next().await else { return Ok(()) };
+        let (push, stays) = relay_tail::answer(&self.map, node, &request?.try_into()?);
+        pushes.send(push.into()).await?;
+        if stays {
+            requests.next().await;
+        }
+        Ok(())
+    }
+
     async fn serve(&self, node: NodeId, mut socket: TcpStream) -> Result<()> {
         socket.set_nodelay(true)?;
         let mut first = [0];
@@ -168,7 +188,9 @@ impl ScriptedCluster {
         if first == *b"P" {
             return self.describe_by_grpc(node, socket).await;
         }
-        read_opening(&mut socket).await?;
+        if read_opening(&mut socket).await?.ends_with(&pushes::MAGIC) {
+            return self.serve_tail(node, socket).await;
+        }
         let (mut calls, mut responses) = framed::split::<pb::Call, pb::CallResponse>(socket);
         while let Some(call) = calls.next().await {
             let has_spare_capacity = Some(self.fast_gets.lock().is_some());
@@ -201,6 +223,9 @@ impl ScriptedCluster {
                     framed::put_shares(self.shares.lock().clone(), &mut shares);
                     responses.get_mut().write_all(&shares).await?;
                     (call.correlation_id, Some(response))
+                }
+                PipelineRequest::AlterCluster { correlation_id, .. } => {
+                    (correlation_id, Some(Response::Changed { map_version: self.map.version }))
                 }
                 _ => continue,
             };

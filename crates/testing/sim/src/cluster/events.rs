@@ -200,7 +200,7 @@ impl Cluster {
         self.events_of(host).map_or(Offset(0), |it| it.retained_offsets(stream, id).start)
     }
 
-    fn events_of(&self, host: HostId) -> Option<&EventStore> {
+    pub(crate) fn events_of(&self, host: HostId) -> Option<&EventStore> {
         self[host].process().map(|process| &process.events)
     }
 }

@@ -224,7 +224,7 @@ impl Cluster {
     }
 
     /// Record batches of the chunk that holds `from`, if the host lists an object with it.
-    pub(super) fn tier_page(
+    pub(crate) fn tier_page(
         &self,
         host: HostId,
         (stream, partition): (StreamId, PartitionId),

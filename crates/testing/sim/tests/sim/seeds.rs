@@ -67,6 +67,21 @@ fn each_timer_that_is_set_after_a_long_stop_fires_once_or_is_cancelled() {
 }
 
 #[test]
+fn no_reader_of_a_relay_misses_repeats_or_reorders_an_event() {
+    let features = Features { relays: true, ..Features::default() };
+    let report = pass_with("--relays", features, 40)
+        .merge(pass_with("--relays --recovery", Features { recovery: true, ..features }, 30))
+        .merge(pass_with("--relays --tier", Features { tier: true, ..features }, 30));
+    for path in [
+        "a relay gave a reader events after a recovery",
+        "a reader lost its relay",
+        "a feed left its replica",
+    ] {
+        assert!(report.rare_paths.contains_key(path), "it never happened that {path}");
+    }
+}
+
+#[test]
 fn a_fixed_set_passes_with_bundles() {
     let report = pass_with("--bundles", Features { bundles: true, ..Features::default() }, 30);
     assert!(report.rare_paths["a replica stored a bundle"] > report.runs / 2);

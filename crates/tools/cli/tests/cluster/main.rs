@@ -73,6 +73,7 @@ mod random;
 mod reboots;
 mod recovery;
 mod refused_connections;
+mod relays;
 mod request_ids;
 mod restarts;
 mod scans;

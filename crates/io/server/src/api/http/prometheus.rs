@@ -45,6 +45,7 @@ pub async fn scrape(gateway: GatewayState) -> impl IntoResponse {
         let (status, workers, lags) = tokio::join!(status, workers, api.group_lags());
         if let Ok(workers) = workers {
             bulk(&mut out, &api.node.bulk);
+            relays(&mut out, api);
             sizes(&mut out, api, &api.held_sizes(&workers));
         }
         cluster(&mut out, api);
@@ -228,6 +229,13 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
         .value(sum(|it| it.missing_events));
     out.counter("kore_snapshot_received_bytes_total", "Bytes of snapshots fetched from peers.")
         .value(status.transferred_bytes);
+}
+
+fn relays(out: &mut Exposition, api: &Api) {
+    let (feeds, bytes) = api.fanout.rings.size();
+    out.gauge("kore_relay_feeds", "The tails of other nodes from which this node serves readers.")
+        .value(feeds);
+    out.gauge("kore_relay_bytes", "The events that it keeps of them.").value(bytes);
 }
 
 fn bulk(out: &mut Exposition, budget: &BulkBudget) {

@@ -8,7 +8,7 @@ use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListO
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
 use kore_client::{Fetch, Page, Start};
 use kore_local::Options;
-use kore_model::{Event, NotAttempted, RaftGroupId, Retention, StreamPartition, Timestamp};
+use kore_model::{Batch, Event, NotAttempted, RaftGroupId, Retention, StreamPartition, Timestamp};
 use kore_wire::pb;
 
 use super::wire::*;
@@ -161,6 +161,38 @@ async fn a_client_is_sent_to_its_own_rack_and_away_from_a_node_that_is_cut_off()
         let code = wire.fetch(&fetch(&[(0, 0)]).with_max_wait_ms(100)).await[0].error_code;
         let metadata = wire.call(12, &MetadataRequest::default().with_topics(None)).await;
         code == Code::NotLeaderOrFollower.code() && metadata.topics[0].partitions[0].leader_id.0 > 1
+    })
+    .await;
+}
+
+/// Forty consumers read a partition whose events are large enough to make it busy at a few a second.
+#[tokio::test]
+async fn a_crowd_of_consumers_is_dealt_to_followers_where_each_goes_on_from_its_offset() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let batch = Batch::new().append(STREAM, kore.event_on(0, "e".repeat(100_000)));
+    let mut wires = Vec::new();
+    for _ in 0..40 {
+        wires.push(Wire::to(&kore, 0).await);
+    }
+    let (mut from, mut named) = (0, None);
+    until("a consumer is sent to a follower", async || {
+        kore.client.commit(batch.clone()).await.unwrap();
+        let request = fetch(&[(0, from)]);
+        let answers =
+            futures::future::join_all(wires.iter_mut().map(|it| it.fetch(&request))).await;
+        named = answers.iter().map(|it| it[0].preferred_read_replica.0).find(|&it| it > 0);
+        from += i64::from(named.is_none());
+        named.is_some()
+    })
+    .await;
+    let follower = named.unwrap() as usize - 1;
+    assert_ne!(follower, 0);
+    let mut wire = Wire::to(&kore, follower).await;
+    until("the follower serves it", async || {
+        let data = wire.fetch(&fetch(&[(0, from)])).await.remove(0);
+        assert_eq!(data.preferred_read_replica.0, -1);
+        data.records.is_some_and(|it| it.starts_with(&from.to_be_bytes()))
     })
     .await;
 }

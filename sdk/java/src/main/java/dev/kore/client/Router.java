@@ -181,14 +181,21 @@ final class Router {
    * Returns a follower that is not suspected, or 0. The leader's preference spreads readers evenly.
    */
   int chooseFollower(int group, int leader, int preferred) {
-    int chosen = 0;
+    // The leader's preference may be a relay, which has no replica.
+    if (preferred != leader && isHealthy(preferred)) {
+      return preferred;
+    }
     for (int id : map.replicas(group)) {
-      Node node = nodes.get(id);
-      if (node != null && id != leader && !node.isSuspect && (chosen == 0 || id == preferred)) {
-        chosen = id;
+      if (id != leader && isHealthy(id)) {
+        return id;
       }
     }
-    return chosen;
+    return 0;
+  }
+
+  private boolean isHealthy(int id) {
+    Node node = nodes.get(id);
+    return node != null && !node.isSuspect;
   }
 
   /**
