@@ -211,7 +211,8 @@ Read these five first:
 | [spreading-leaders](spreading-leaders.md) | Where do a dead or overloaded node's leaders go? | Successors alternate by a group's rank. A node whose own work fills its link sheds one cold group at a time. | Stands. |
 | [snapshot-window](snapshot-window.md) | How does a snapshot fill a link with a long round trip? | The receiver grants a window, and the replica with most room streams into it. | Stands. |
 | [bulk-budget](bulk-budget.md) | How do commits go before readers and snapshots? | Each node limits its bulk bytes when its heartbeats queue, and finds the rate by itself. | Stands. |
-| [placing-readers](placing-readers.md) | Which replica serves a busy partition's reader? | The one whose node sends the fewest bytes, which may be the leader. | Relays are designed, and not built. |
+| [placing-readers](placing-readers.md) | Which replica serves a busy partition's reader? | The one whose node sends the fewest bytes, which may be the leader. | Stands. The next entry adds other nodes. |
+| [relays](relays.md) | Who serves more readers than three links can? | Nodes with no replica, each from one copy. They are filled before any link is. | Stands. |
 | [thousand](thousand.md) | What changes at a thousand nodes? | The control group's nodes ended up with every other as a neighbour, and sent each the whole map. Now no node has more than eight, and maps travel as changes down a tree. | Stands. |
 
 ## Names
