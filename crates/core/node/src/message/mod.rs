@@ -8,7 +8,8 @@ mod transfer;
 
 pub use self::link::{LinkDelays, LinkReadings, LinkReport};
 pub(crate) use self::recovery::{
-    RecoveryRequest, RecoveryResponse, RoundId, SalvageRequest, SalvageResponse,
+    DroppedVoter, RecoveryRequest, RecoveryResponse, RoundId, SalvageRequest, SalvageResponse,
+    Testimony,
 };
 pub(crate) use self::replica::{
     Eligibility, FastAppend, FastAppendAck, Message, OFFER, RaftMessage, ReadIndexId, Room,

@@ -35,7 +35,8 @@ pub(crate) struct MarkScope {
     pub caught_up: Vec<GroupId>,
 }
 
-/// Unused. Earlier releases ended their WAL with it at a clean stop, and that must still be read.
+/// Follows the last mark of a process that had been proven, and has halted. Only earlier releases named
+/// absent nodes, or wrote one that was not final.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct StopRecord {
     incarnation: Incarnation,
@@ -56,6 +57,16 @@ struct AttestorId {
     node: NodeId,
     incarnation: Incarnation,
     attestations: u32,
+}
+
+impl StopRecord {
+    pub fn new(incarnation: Incarnation) -> Self {
+        Self { incarnation, absent: Vec::new(), is_final: true }
+    }
+
+    pub fn follows(&self, mark: &WalMark) -> bool {
+        self.is_final && self.incarnation == mark.incarnation
+    }
 }
 
 impl WalMark {

@@ -166,7 +166,7 @@ impl World {
         })
     }
 
-    fn heal(&mut self) {
+    pub(crate) fn heal(&mut self) {
         info!("all is healed");
         let cluster = &mut self.cluster;
         cluster.network.heal();

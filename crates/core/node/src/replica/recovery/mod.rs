@@ -1,7 +1,8 @@
 //! What a replica may do while its disk is in doubt. [`Recovery`] has that state, and answers whether
 //! the replica may count towards a quorum, vote and lead. Only the files in here change it:
 //!
-//! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk` and `replacement`.
+//! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk`, `replacement`
+//!   and `witnesses`.
 //! - An operator's trust in such a disk: `trust`, `later_voters`, `divergence` and `forgetful_leader`.
 //! - A majority that is gone for good: `rebuild` and `salvage`.
 
@@ -15,6 +16,7 @@ mod recovery_round;
 mod replacement;
 mod salvage;
 mod trust;
+mod witnesses;
 
 use kore_control::{GroupId, Placement};
 use kore_partition::EpochStart;
@@ -23,6 +25,7 @@ use self::probation::Probation;
 use self::rebuild::Rebuild;
 pub(crate) use self::salvage::Salvage;
 pub(crate) use self::trust::AWAY_TICKS;
+use self::witnesses::PlannedStops;
 use super::LogStorage;
 use crate::context::Context;
 use crate::record::{EpochGap, LogId};
@@ -47,6 +50,7 @@ pub(super) struct Recovery {
     rebuild: Option<Rebuild>,
     /// What lay beyond damage in the WAL. It is kept until probation ends.
     salvage: Salvage,
+    stops: PlannedStops,
 }
 
 impl Recovery {
@@ -69,6 +73,7 @@ impl Recovery {
             is_restored: group != GroupId::Control && log.is_restored(),
             rebuild: None,
             salvage: Salvage::default(),
+            stops: PlannedStops::default(),
         }
     }
 

@@ -1,0 +1,279 @@
+//! Lets a node that stops on purpose beside a dead voter come back by itself, even after a reboot.
+//!
+//! [Probation](super::probation) waits for the dead voter, because it and the returning disk may have
+//! been a quorum. So before the stop, the group drops that voter by an ordinary joint change. That
+//! leaves a *reduced* membership: two voters of three, or four of five, with the same size of quorum.
+//!
+//! A *witness* is a voter of that membership that was told of the stop, and has run ever since. Once
+//! witnesses meet every quorum, they have every committed entry, every term in which a leader was elected,
+//! and any entry that brings a voter back. Their responses are then enough, whatever the returning disk
+//! has forgotten. The group takes the dead voter back as soon as the node has returned.
+//!
+//! - A witness knows of the stop only in its memory, and tells one process. So no two disks ever speak
+//!   for each other, and two old copies wait as they do anywhere else.
+//! - A witness that has been replaced by a copy of its disk would speak for a past that has ended. So in a
+//!   reduced membership, a replica whose node may have another live process goes on only if the other
+//!   voters know that no such process can be a witness.
+//!
+//! See `journal/planned-reboots.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId};
+use kore_partition::rare;
+
+use super::probation::Probation;
+use crate::Incarnation;
+use crate::context::Context;
+use crate::message::{DroppedVoter, Eligibility, Message, RecoveryResponse, Testimony};
+use crate::record::Membership;
+use crate::replica::RaftGroup;
+
+/// A stopping node repeats its notice every Raft tick. After this long with none, it has ended, and a
+/// leader that needed it for a quorum has stepped down.
+const NOTICE_LIFE: Duration = Duration::from_secs(2);
+
+/// What a replica knows of planned stops: its peers', and its own node's.
+#[derive(Debug, Default)]
+pub(super) struct PlannedStops {
+    /// The voters that have said that they stop, and have yet to be proven again.
+    of_peers: BTreeMap<NodeId, PeerStop>,
+    /// The peers that will be witnesses of our own stop.
+    witnesses: BTreeSet<NodeId>,
+    dropped: Option<DroppedVoter>,
+    /// The end of our log when probation ended. No earlier process of our node had a part in a later entry.
+    pub proven_at: u64,
+}
+
+#[derive(Debug)]
+struct PeerStop {
+    /// The voter that it asks the group to drop.
+    dead: Option<NodeId>,
+    heard: Instant,
+    /// Whether our membership was reduced by then, and we could testify.
+    is_witnessed: bool,
+    /// The first process of that node to ask for our response since. No other is told of the stop.
+    successor: Option<Incarnation>,
+}
+
+impl PlannedStops {
+    pub fn dropped(&self) -> Option<DroppedVoter> {
+        self.dropped
+    }
+
+    /// A process that has just started learns from its peers which voter is to be taken back.
+    pub fn learn_dropped(&mut self, dropped: Option<DroppedVoter>) {
+        self.dropped = self.dropped.or(dropped);
+    }
+
+    fn under_way(&self, now: Instant) -> impl Iterator<Item = &PeerStop> {
+        self.of_peers.values().filter(move |it| now - it.heard < NOTICE_LIFE)
+    }
+}
+
+impl RaftGroup {
+    /// Tells the other voters that our node is stopping, if it will need witnesses.
+    pub(in crate::replica) fn announce_stop(&self, cx: &mut Context) {
+        if self.needs_witnesses(cx) {
+            let (us, notice) = (cx.id(), Message::Stopping(self.dead_voter(cx)));
+            let others = self.membership().all_voters().filter(|&voter| voter != us);
+            others.for_each(|voter| self.send(voter, notice.clone(), cx));
+        }
+    }
+
+    pub(in crate::replica) fn note_stop(
+        &mut self,
+        from: NodeId,
+        dead: Option<NodeId>,
+        cx: &mut Context,
+    ) {
+        let is_witnessed = self.is_reduced_for_good(cx) && self.may_testify(cx);
+        let stop = PeerStop { dead, heard: cx.now.instant, is_witnessed, successor: None };
+        self.recovery.stops.of_peers.insert(from, stop);
+        if is_witnessed {
+            self.send(from, Message::StopWitnessed, cx);
+        }
+    }
+
+    pub(in crate::replica) fn note_witness(&mut self, from: NodeId) {
+        self.recovery.stops.witnesses.insert(from);
+    }
+
+    /// A peer that could lead is proven, and is not stopping.
+    pub(in crate::replica) fn note_return(&mut self, peer: NodeId, eligibility: Eligibility) {
+        if eligibility > Eligibility::Ineligible {
+            self.recovery.stops.of_peers.remove(&peer);
+        }
+    }
+
+    /// Must be called before the `next` membership is applied.
+    pub(in crate::replica) fn note_membership(&mut self, next: &Membership, cx: &Context) {
+        let (old, moves) = (self.membership().clone(), self.moves(cx));
+        let is_drop = self.is_reduced(next, cx) && next.voters.is_subset(&old.outgoing);
+        let stops = &mut self.recovery.stops;
+        if (&old.voters, &old.outgoing) != (&next.voters, &next.outgoing) {
+            stops.witnesses.clear();
+            stops.of_peers.values_mut().for_each(|stop| stop.is_witnessed = false);
+            let gone = old.outgoing.difference(&next.voters).next().filter(|_| is_drop);
+            stops.dropped = gone.map(|&node| DroppedVoter { node, moves });
+        }
+    }
+
+    /// Whether our node should go on running, because the group can still get it witnesses.
+    pub(in crate::replica) fn delays_stop(&self, cx: &Context) -> bool {
+        let witnesses = &self.recovery.stops.witnesses;
+        // A leader that has yet to hear of the stop may be taking the dead voter back.
+        let is_done = self.is_reduced_for_good(cx)
+            && meets_every_quorum(self.membership(), |it| witnesses.contains(&it))
+            && self.leader().is_none_or(|it| it == cx.id() || witnesses.contains(&it));
+        let is_there = |it| !cx.state.map.is_silent(it);
+        self.needs_witnesses(cx) && !is_done && self.could_have_witnesses(is_there, cx)
+    }
+
+    /// The leader's next step towards the map's replicas, or towards the voters that a stop needs.
+    pub(in crate::replica) fn next_membership(
+        &self,
+        is_ready: impl Fn(NodeId) -> bool,
+        cx: &Context,
+    ) -> Option<Membership> {
+        let (stops, now, membership) = (&self.recovery.stops, cx.now.instant, self.membership());
+        let voters = &membership.voters;
+        let answers = |node| node == cx.id() || self.in_sync.has_answered(node, now);
+        let ours = self.needs_witnesses(cx).then(|| self.dead_voter(cx));
+        let mut notices = stops.under_way(now).map(|stop| stop.dead).chain(ours).peekable();
+        if notices.peek().is_some() && self.is_reduced_for_good(cx) {
+            return None;
+        }
+        if let Some(dead) = notices.flatten().find(|it| voters.contains(it) && !answers(*it))
+            && voters.len() % 2 == 1
+            && voters.iter().filter(|it| answers(**it)).count() > voters.len() / 2
+            && self.could_have_witnesses(answers, cx)
+        {
+            let rest: Vec<_> = voters.iter().copied().filter(|&it| it != dead).collect();
+            return membership.step(&rest, is_ready);
+        }
+        // The dropped voter need not catch up: it lags, as it did before. But after a move, it may have
+        // discarded its log.
+        let is_back = !stops.of_peers.keys().any(|it| voters.contains(it));
+        let dropped = stops.dropped.filter(|it| is_back && it.moves == self.moves(cx));
+        let is_dropped = |learner| dropped.is_some_and(|it| it.node == learner);
+        membership.step(cx.replicas(self.group), |it| is_dropped(it) || is_ready(it))
+    }
+
+    /// What we can say to this process of the `asker`, which is on probation.
+    pub(super) fn testify(
+        &mut self,
+        asker: NodeId,
+        process: Incarnation,
+        cx: &Context,
+    ) -> Testimony {
+        let stop = self.recovery.stops.of_peers.get_mut(&asker);
+        let saw_stop = stop
+            .is_some_and(|it| *it.successor.get_or_insert(process) == process && it.is_witnessed);
+        if !self.may_testify(cx) {
+            Testimony::None
+        } else if saw_stop && self.is_reduced_for_good(cx) {
+            Testimony::SawStop
+        } else {
+            Testimony::HasCommitted
+        }
+    }
+
+    /// Whether witnesses of our last process's stop meet every quorum.
+    pub(super) fn has_witnesses(&self, probation: &Probation) -> bool {
+        let newest = self.newest_membership(probation);
+        let is_witness = |it: &RecoveryResponse| {
+            it.testimony == Testimony::SawStop && it.membership.voters == newest.voters
+        };
+        meets_every_quorum(newest, |it| {
+            probation.recovery.responses.get(&it).is_some_and(is_witness)
+        })
+    }
+
+    /// The voters that have yet to show that no other process of our node is a witness. It is empty if
+    /// enough have, or if there can be none.
+    pub(super) fn doubters_of_our_disk(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
+        let (newest, responses) =
+            (self.newest_membership(probation), &probation.recovery.responses);
+        let clears_us = |it| responses.get(&it).is_some_and(|it| it.testimony != Testimony::None);
+        if !self.is_reduced(newest, cx)
+            || !self.may_have_twin(probation, cx)
+            || !newest.has_voter(cx.id())
+            || meets_every_quorum(newest, clears_us)
+        {
+            return Vec::new();
+        }
+        rare!("a disk that may have a twin waited in a reduced membership");
+        newest.voters.iter().copied().filter(|&it| it != cx.id() && !clears_us(it)).collect()
+    }
+
+    /// Whether a process of our node may have gone on from another copy of this disk, and may still run.
+    fn may_have_twin(&self, probation: &Probation, cx: &Context) -> bool {
+        let (disk, config) = (&cx.state.disk, &cx.state.config);
+        let evidence = &disk.evidence;
+        // Peers show that a disk is old only by an epoch that is later than its last start.
+        let has_started_in_vain = !evidence.complete.contains(&self.group)
+            && (evidence.unproven.contains(&self.group)
+                || evidence.writer != config.previous.map(|it| it.incarnation));
+        let mut responses = probation.recovery.responses.values();
+        disk.is_old_in(self.group)
+            || (config.may_have_original && !evidence.has_stopped_cleanly)
+            || (has_started_in_vain && responses.any(|it| it.last_log_id > self.last_log_id()))
+    }
+
+    /// Whether our node is stopping, and its next process may have to wait for a dead replica. Only a
+    /// proven replica speaks for its node: another may be a copy whose original runs on.
+    fn needs_witnesses(&self, cx: &Context) -> bool {
+        cx.state.is_stopping
+            && self.is_proven()
+            && self.membership().has_voter(cx.id())
+            && cx.replicas(self.group).len() % 2 == 1
+            && !cx.state.map.trusts_disks
+            && (self.dead_voter(cx).is_some() || self.is_reduced(self.membership(), cx))
+    }
+
+    /// Whether enough of the voters that are `there` will stay, to meet every quorum once one is dropped.
+    fn could_have_witnesses(&self, is_there: impl Fn(NodeId) -> bool, cx: &Context) -> bool {
+        let stays = |voter: NodeId| match voter == cx.id() {
+            true => !cx.state.is_stopping,
+            false => {
+                self.recovery.stops.of_peers.get(&voter).is_none_or(|it| it.successor.is_some())
+            }
+        };
+        let voters = &self.membership().voters;
+        voters.iter().filter(|&&it| is_there(it) && stays(it)).count() >= voters.len() / 2
+    }
+
+    fn dead_voter(&self, cx: &Context) -> Option<NodeId> {
+        let is_dead = |&it: &NodeId| it != cx.id() && cx.state.health.is_dead(it, cx.now.instant);
+        self.membership().all_voters().find(is_dead)
+    }
+
+    /// A stopping process must not testify, because a copy of its disk may go on without it. The commit
+    /// shows that the voters know this process, and that every earlier copy of its disk lacks an entry.
+    fn may_testify(&self, cx: &Context) -> bool {
+        self.is_proven()
+            && !cx.state.is_stopping
+            && self.raft.raft_log.committed > self.recovery.stops.proven_at
+    }
+
+    /// Whether the membership has, or is changing to, an even number of voters where the map wants an odd
+    /// one. Any two of its quorums share two voters, so one forgotten vote elects no second leader.
+    fn is_reduced(&self, membership: &Membership, cx: &Context) -> bool {
+        membership.voters.len().is_multiple_of(2) && cx.replicas(self.group).len() % 2 == 1
+    }
+
+    /// Whether our membership is reduced, and neither it nor our log names another voter.
+    fn is_reduced_for_good(&self, cx: &Context) -> bool {
+        let membership = self.membership();
+        self.is_reduced(membership, cx)
+            && membership.outgoing.is_empty()
+            && self.logged_voters().iter().all(|it| membership.voters.contains(it))
+    }
+}
+
+/// Whether the voters that fail the test are no quorum.
+fn meets_every_quorum(membership: &Membership, test: impl Fn(NodeId) -> bool) -> bool {
+    membership.majority_where(|&voter| !test(voter)).is_empty()
+}

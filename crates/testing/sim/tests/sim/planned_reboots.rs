@@ -1,0 +1,211 @@
+//! B is rebooted on purpose while C is dead, so A is its witness. `--reboots` crosses that with more faults.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kore_model::NodeId;
+use kore_sim::lost_majority::recover;
+use kore_sim::reboots::{UNTIL_DEAD, await_return, shut_down};
+use kore_sim::{DiskCopy, HostId, Judgement, Shape, World};
+
+use crate::order::{boot, commit, replica, status};
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+const A_WHILE: Duration = Duration::from_secs(5);
+
+fn for_each_seed(story: impl Fn(&mut World) -> Judgement) {
+    for seed in 0..5 {
+        let run = || {
+            let mut world = World::new(Shape { churns: true, ..Shape::plain(3, 1) }, seed)?;
+            world.cluster.cut_power(C);
+            world.run_for(UNTIL_DEAD)?;
+            commit(&mut world, "pending")?;
+            story(&mut world)
+        };
+        run().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+fn start(world: &mut World, host: HostId) -> Judgement {
+    world.cluster.start(host);
+    await_return(world, host)
+}
+
+fn assert_waits(world: &mut World, host: HostId) -> Judgement {
+    world.run_for(A_WHILE)?;
+    assert_ne!(replica(world, host).waiting_for, [], "{host} has gone on");
+    Ok(())
+}
+
+/// From now on, the others reach the clone at A's address. A runs on, and hears nothing.
+fn clone_a(world: &mut World) -> HostId {
+    let clone = world.cluster.start_clone(A);
+    world.cluster.isolate(A);
+    [B, C].into_iter().for_each(|peer| world.cluster.network.misdirect(peer, A, clone));
+    clone
+}
+
+#[test]
+fn reboots_in_turn_need_no_operator_and_the_dead_voter_is_taken_back() {
+    for_each_seed(|world| {
+        for host in [B, A, B] {
+            shut_down(world, host)?;
+            start(world, host)?;
+            commit(world, "paid")?;
+        }
+        world.expect("C is a voter", |it| {
+            [A, B].iter().all(|&h| replica(it, h).voters.len() == 3)
+        })?;
+        world.recover_and_judge()
+    });
+}
+
+#[test]
+fn an_old_disk_catches_up_from_the_witness() {
+    for_each_seed(|world| {
+        let copy = world.cluster.copy_disk(B);
+        shut_down(world, B)?;
+        start(world, B)?;
+        commit(world, "paid")?;
+        shut_down(world, B)?;
+        world.cluster.put_back(B, &copy);
+        start(world, B)?;
+        assert_eq!(status(world)?, "paid");
+        world.recover_and_judge()
+    });
+}
+
+#[test]
+fn a_node_that_is_only_restarting_is_not_dropped() {
+    for_each_seed(|world| {
+        start(world, C)?;
+        world.run_for(A_WHILE)?;
+        world.cluster.kill(C);
+        world.run_for(A_WHILE)?;
+        shut_down(world, B)?;
+        start(world, C)?;
+        commit(world, "paid")?;
+        world.recover_and_judge()
+    });
+}
+
+/// C has just died, so B and C may have the only copies of the last write.
+#[test]
+fn a_stop_with_no_drop_has_no_witness() {
+    for_each_seed(|world| {
+        start(world, C)?;
+        world.run_for(A_WHILE)?;
+        world.cluster.cut_power(C);
+        shut_down(world, B)?;
+        boot(world, B)?;
+        assert_waits(world, B)?;
+        world.recover_and_judge()
+    });
+}
+
+/// C has every write, so none may be lost.
+#[test]
+fn two_copies_from_one_reboot_wait_for_the_third_disk() {
+    for_each_seed(|world| {
+        shut_down(world, B)?;
+        let copies: [DiskCopy; 2] = [A, B].map(|host| world.cluster.copy_disk(host));
+        start(world, B)?;
+        start(world, C)?;
+        commit(world, "paid")?;
+        world.run_for(A_WHILE)?;
+        [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+        for (host, copy) in [A, B].into_iter().zip(&copies) {
+            world.cluster.put_back(host, copy);
+            boot(world, host)?;
+        }
+        [A, B].into_iter().try_for_each(|host| assert_waits(world, host))
+    });
+}
+
+/// Otherwise the original could later speak for an old copy of B.
+#[test]
+fn a_clone_of_a_witness_waits_even_when_all_are_back() {
+    for_each_seed(|world| {
+        shut_down(world, B)?;
+        let clone = clone_a(world);
+        [B, C].into_iter().for_each(|host| world.cluster.start(host));
+        assert_waits(world, clone)
+    });
+}
+
+/// The same, with the clone as the witness and the original disk in its own place. A start that meets
+/// nobody hides the clone's epoch from the next.
+#[test]
+fn the_original_of_a_witness_waits_even_when_all_are_back() {
+    for vain_starts in [0, 1] {
+        for_each_seed(|world| {
+            shut_down(world, A)?;
+            let clone = clone_a(world);
+            await_return(world, clone)?;
+            shut_down(world, B)?;
+            for _ in 0..vain_starts {
+                boot(world, A)?;
+                world.run_for(A_WHILE)?;
+                world.cluster.cut_power(A);
+            }
+            world.cluster.network.heal();
+            world.cluster.isolate(clone);
+            [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+            assert_waits(world, A)
+        });
+    }
+}
+
+/// As when pods are deleted one by one, and all come back in new containers.
+#[test]
+fn a_witness_that_stopped_cleanly_may_return_on_another_machine() {
+    for_each_seed(|world| {
+        shut_down(world, B)?;
+        shut_down(world, A)?;
+        let moved = clone_a(world);
+        [B, C].into_iter().for_each(|host| world.cluster.start(host));
+        await_return(world, moved)
+    });
+}
+
+#[test]
+fn a_witness_tells_only_one_process() {
+    for_each_seed(|world| {
+        shut_down(world, B)?;
+        world.cluster.start(B);
+        let has_been_told = |it: &mut World| {
+            it.cluster.status(B).iter().filter(|it| it.waiting_for.is_empty()).count() == 2
+        };
+        world.expect("B has been told", has_been_told)?;
+        world.cluster.cut_power(B);
+        boot(world, B)?;
+        assert_waits(world, B)?;
+        world.recover_and_judge()
+    });
+}
+
+#[test]
+fn a_witness_that_is_stopping_says_nothing() {
+    for_each_seed(|world| {
+        shut_down(world, B)?;
+        world.cluster.begin_stopping(A);
+        boot(world, B)?;
+        assert_waits(world, B)?;
+        world.recover_and_judge()
+    });
+}
+
+#[test]
+fn a_recovery_without_the_machine_that_never_boots_loses_nothing() {
+    for_each_seed(|world| {
+        commit(world, "paid")?;
+        shut_down(world, B)?;
+        world.cluster.start(C);
+        world.run_for(2 * A_WHILE)?;
+        recover(world, &BTreeSet::from([NodeId(2)]))?;
+        assert_eq!(status(world)?, "paid");
+        world.history.judge()
+    });
+}
