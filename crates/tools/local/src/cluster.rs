@@ -266,7 +266,12 @@ impl Cluster {
 
     /// Deletes the flush record of each node that runs, as the reboot of its machine would.
     pub fn forget_flush_records(&self) {
-        let files = self.pids().into_iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")));
+        (0..self.nodes()).for_each(|node| self.forget_flush_record(node));
+    }
+
+    pub fn forget_flush_record(&self, node: usize) {
+        let files =
+            self.pid(node).into_iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")));
         let paths = files.flatten().flatten().flat_map(|fd| fs::read_link(fd.path()));
         for path in paths.filter(|it| it.to_string_lossy().contains("/kore-flush-")) {
             _ = fs::remove_file(path);
