@@ -34,7 +34,7 @@ spec:
   replicas: 3
   # A first start needs every seed, so no pod may wait for another to be ready.
   podManagementPolicy: Parallel
-  # A ready pod may still be catching up. Restart one at a time, when `kore cluster status` is healthy.
+  # A rolling update would not wait for a pod that is down. Evict the pods, so that the budget applies.
   updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: kore }
@@ -57,6 +57,13 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app: kore }
+      # A cluster with no zones must still schedule them. `kore cluster status` says if a zone has too many.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: kore }
       containers:
         - name: kore
           image: kore
@@ -65,6 +72,7 @@ spec:
             - --listen=0.0.0.0:7420
             - --advertise=$(POD_NAME).kore.kore.svc:7420
             - --seeds=kore-0.kore.kore.svc:7420,kore-1.kore.kore.svc:7420,kore-2.kore.kore.svc:7420
+            - --rack=$(ZONE)
             - --data-dir=/var/lib/kore/data
             - --certs=/etc/kore/certs
             - --open-probes
@@ -73,6 +81,10 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            # Kubernetes copies the machine's label to the pod from 1.35 on. Without it, the node has no rack.
+            - name: ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
           ports:
             - { name: native, containerPort: 7420 }
             - { name: kafka, containerPort: 9092 }
@@ -95,8 +107,9 @@ spec:
             periodSeconds: 15
             timeoutSeconds: 12
             failureThreshold: 4
+          # A pod is ready only when the next may stop. The Service lists it either way.
           readinessProbe:
-            httpGet: { scheme: HTTPS, port: 7480, path: /readyz }
+            httpGet: { scheme: HTTPS, port: 7480, path: /readyz/strict }
             periodSeconds: 5
             timeoutSeconds: 3
           volumeMounts:

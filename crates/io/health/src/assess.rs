@@ -118,6 +118,22 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
     findings.into_problems()
 }
 
+/// The worst fault that one node can see, and that makes it a bad time to stop another. A peer that the map
+/// shows as silent is none: whoever stops nodes must know of that one, and a stop beside it is safe.
+pub fn reason_to_wait(map: &ClusterMap, status: &NodeStatus) -> Option<Problem> {
+    let is_known = |cause: &ProblemCause| matches!(cause, ProblemCause::CutOff { peers, .. } if peers.iter().all(|&it| map.is_silent(it)));
+    let mut findings = Findings::new(map);
+    let held = map.groups().filter(|(_, it)| it.replicas.contains(&status.node));
+    for (group, _) in held {
+        let replica = status.replicas.binary_search_by_key(&group, |it| it.group);
+        if !replica.is_ok_and(|nth| status.replicas[nth].voters.contains(&status.node)) {
+            findings.add_for(map, group, [ProblemCause::CatchingUp { node: status.node }]);
+        }
+    }
+    let mut problems = own_problems(map, status).into_iter().chain(findings.into_problems());
+    problems.find(|it| it.is_fault() && !is_known(&it.cause))
+}
+
 /// For each group, the node that says it leads. If two do, the one with the later term.
 pub fn leaders<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> BTreeMap<GroupId, NodeId> {
     let mut claims = Vec::new();
@@ -183,6 +199,20 @@ fn small_racks(map: &ClusterMap) -> Vec<ProblemCause> {
             .then_some(ProblemCause::SmallRack { rack, replicas_each, others_each })
     };
     racks.iter().filter_map(cause).collect()
+}
+
+/// The rack without which the voters would have no majority, if there is one.
+fn needed_rack(map: &ClusterMap, voters: &[NodeId]) -> Option<ProblemCause> {
+    let rack_of = |node: &NodeId| map.members.get(node).map_or("", |it| &it.rack);
+    let is_needed = |rack: &&str| {
+        let in_rack: Vec<_> = voters.iter().copied().filter(|it| rack_of(it) == *rack).collect();
+        !rack.is_empty() && lacks_majority(&in_rack, voters)
+    };
+    voters
+        .iter()
+        .map(rack_of)
+        .find(is_needed)
+        .map(|it| ProblemCause::NeededRack { rack: it.into() })
 }
 
 fn tier_trouble(map: &ClusterMap, status: &NodeStatus) -> Option<String> {
@@ -439,6 +469,8 @@ impl<'a> StatusIndex<'a> {
             } else {
                 ProblemCause::NoRedundancy
             });
+        } else if voters.len() == placement.replicas.len() {
+            causes.extend(needed_rack(self.map, voters));
         }
         causes
     }

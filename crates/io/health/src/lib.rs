@@ -17,6 +17,7 @@ mod tracker;
 
 pub use assess::{
     ClusterHealth, StatusAnswer, assess, is_lone_voter_in_doubt, leaders, own_problems,
+    reason_to_wait,
 };
 pub use clocks::ClockOffset;
 pub use problem::{AffectedGroups, Problem, ProblemCause, nodes};

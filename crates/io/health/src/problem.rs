@@ -176,6 +176,10 @@ pub enum ProblemCause {
     NoRack {
         nodes: Vec<NodeId>,
     },
+    /// The groups would have no majority without the rack.
+    NeededRack {
+        rack: String,
+    },
     /// A rack has so few nodes that each holds many more replicas than those of other racks.
     SmallRack {
         rack: String,
@@ -214,6 +218,7 @@ impl Problem {
                 | NoRoomToMove
                 | SmallRack { .. }
                 | ProblemCause::NoRack { .. }
+                | ProblemCause::NeededRack { .. }
                 | ProblemCause::TooFewRaftGroups { .. }
                 | WrongClock { .. }
                 | Slow { .. }
@@ -331,6 +336,11 @@ impl Display for Problem {
                  Replicas are not balanced or spread over racks until you restart each of those with --rack.",
                 nodes.len(),
                 nodes[0]
+            ),
+            ProblemCause::NeededRack { rack } => write!(
+                f,
+                "The loss of rack {rack} would stop {groups}.\n  \
+                 To outlast that, the nodes must be in three racks or more. Replicas then move by themselves."
             ),
             ProblemCause::SmallRack { rack, replicas_each, others_each } => {
                 write!(

@@ -225,7 +225,7 @@ impl Shape {
     }
 
     pub(crate) fn rack(&self, host: HostId) -> String {
-        (host.0 % self.racks as usize).to_string()
+        if self.racks == 1 { String::new() } else { (host.0 % self.racks as usize).to_string() }
     }
 
     pub(crate) fn replicas(&self) -> u32 {

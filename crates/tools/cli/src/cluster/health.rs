@@ -26,10 +26,12 @@ const ALIKE_SHOWN: usize = 3;
 const EMPTY_ASKED_MAX: usize = 256;
 
 /// Prints the status once the cluster is healthy or `wait` is over, and fails unless it is healthy.
+/// The nodes and racks in `except` may be unreachable.
 pub async fn show(
     connection: &Connection,
     wait: Duration,
     all: bool,
+    except: &[String],
     output: Output,
 ) -> Result<(), Failure> {
     let began = Instant::now();
@@ -42,7 +44,8 @@ pub async fn show(
         match asked.await {
             Ok((client, status)) => {
                 let mut health = Health::of(&status, all);
-                if health.healthy || is_last {
+                health.check_names(except)?;
+                if health.worst_fault(except).is_none() || is_last {
                     let is_lacking = |it: &&Problem| it.cause == ProblemCause::IncompleteHistory;
                     if let Some(Problem { groups, .. }) = health.problems.iter().find(is_lacking) {
                         // Only an admin may ask. For others, the problem names the partitions.
@@ -61,7 +64,7 @@ pub async fn show(
     };
     let printed = output.print(&health);
     // Health is checked first, so that a closed stdout, as under `head`, cannot make this a pass.
-    match health.problems.iter().find(|problem| problem.is_fault()) {
+    match health.worst_fault(except) {
         None => Ok(printed?),
         Some(worst) => Err(Failure::new(Kind::Failed, "the cluster is not healthy")
             .advise(worst.summary())
@@ -152,6 +155,23 @@ impl Health {
             tier: status.map.tier.map(|_| TierTotals::of(status)),
             is_summary: status.map.is_large() && !all,
         }
+    }
+
+    fn check_names(&self, names: &[String]) -> Result<(), Failure> {
+        match names.iter().find(|name| !self.nodes.iter().any(|it| it.is_named(name))) {
+            Some(name) => {
+                Err(Failure::new(Kind::Malformed, format!("no node or rack is named `{name}`")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn worst_fault(&self, except: &[String]) -> Option<&Problem> {
+        let excused = || self.nodes.iter().filter(|it| except.iter().any(|name| it.is_named(name)));
+        self.problems.iter().find(|problem| match problem.cause {
+            ProblemCause::Unreachable { node, .. } if excused().any(|it| it.node == node) => false,
+            _ => problem.is_fault(),
+        })
     }
 
     /// Asks at the addresses of the nodes that did not answer whether an empty directory waits there.
@@ -248,6 +268,12 @@ impl Node {
             memory: status.map(|status| status.memory),
             disk: status.map(|status| status.disk),
         }
+    }
+
+    /// Whether this is its number, its address or its rack.
+    fn is_named(&self, name: &str) -> bool {
+        !name.is_empty()
+            && [&self.node.to_string(), &self.address, &self.rack].iter().any(|it| *it == name)
     }
 
     fn row(&self) -> [String; 10] {

@@ -53,6 +53,9 @@ pub enum Verb {
         /// List every node and problem, even of a cluster of over 64 nodes
         #[arg(long)]
         all: bool,
+        /// Nodes or racks that you know to be down. Succeed if all else is healthy
+        #[arg(long, value_name = "NODE|RACK", value_delimiter = ',')]
+        except: Vec<String>,
     },
     /// Move all of a node's replicas to other nodes, and give it no more
     #[command(after_help = "Example:\n  kore cluster drain 4")]
@@ -135,8 +138,8 @@ impl Verb {
             Self::Replace { node, credentials } => {
                 credentials.replace(node, connection, output).await
             }
-            Self::Status { wait, all } => {
-                health::show(connection, wait.unwrap_or_default(), all, output).await
+            Self::Status { wait, all, except } => {
+                health::show(connection, wait.unwrap_or_default(), all, &except, output).await
             }
             Self::Drain(node) => {
                 node.set_state(NodeState::Draining, &connection.open().await?, output).await

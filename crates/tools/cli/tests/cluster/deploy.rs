@@ -9,6 +9,9 @@ use yaml_rust2::{Yaml, YamlLoader};
 use crate::support::command::{command, finish};
 use crate::support::{BINARY, until};
 
+/// The last pod's machine has no zone.
+const ZONES: [&str; 3] = ["zone-a", "zone-b", ""];
+
 /// Three nodes, each on a loopback address of its own.
 struct Deployment {
     nodes: Vec<Child>,
@@ -112,12 +115,19 @@ async fn the_stateful_sets_pods_form_a_secured_cluster_and_pass_their_probes() {
         assert_eq!(container["volumeMounts"][1]["subPathExpr"].as_str(), Some("$(POD_NAME)"));
         assert_eq!(secret["name"].as_str().unwrap(), format!("kore-{pod}"));
         assert_eq!(secret["items"][2]["path"].as_str().unwrap(), format!("kore-{pod}/node.key"));
-        let expand = |argument: String| argument.replace("$(POD_NAME)", &format!("kore-{pod}"));
+        let expand = |argument: String| {
+            argument
+                .replace("$(POD_NAME)", &format!("kore-{pod}"))
+                .replace("$(ZONE)", ZONES[pod as usize])
+        };
         deployment.start(strings(&container["args"]).map(expand), &names);
     }
     let init = format!("cluster init --certs certs/{}", deployment.hosts[0]);
     finish(&mut deployment.kore(&init)).text();
     deployment.assert_it_serves().await;
+    let status = finish(&mut deployment.kore("cluster status --json")).json();
+    let nodes = status["nodes"].as_array().unwrap();
+    assert!(ZONES.iter().all(|zone| nodes.iter().any(|it| it["rack"] == *zone)), "{status}");
     for probe in ["startupProbe", "livenessProbe", "readinessProbe"] {
         let get = &container[probe]["httpGet"];
         let [scheme, path] = ["scheme", "path"].map(|field| get[field].as_str().unwrap());

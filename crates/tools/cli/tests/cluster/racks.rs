@@ -1,6 +1,8 @@
-//! A member's rack can change at a restart.
+//! A member's rack can change at a restart, and the status and the probes say when a stop is safe.
 
 use std::collections::BTreeSet;
+
+use kore_local::Options;
 
 use crate::support::load::Load;
 use crate::support::{Kore, until};
@@ -39,4 +41,41 @@ async fn racks_that_are_given_at_restarts_move_replicas_apart_under_load() {
     [2, 3].into_iter().for_each(|node| kore.nodes.kill(node));
     load.advance().await;
     load.audit(&kore).await;
+}
+
+#[tokio::test]
+async fn the_status_names_a_rack_whose_loss_would_stop_partitions() {
+    let own_flags = ["a", "a", "b"].map(|rack| vec![format!("--rack={rack}")]).into();
+    let mut kore = Kore::start_with(Options { own_flags, ..Kore::options(3) }).await;
+    let status = kore.run("cluster status --wait 60s");
+    assert!(status.text().contains("The loss of rack a would stop 5 partitions"), "{status:?}");
+    assert!(status.text().contains("and the control group") && !status.text().contains("rack b"));
+
+    kore.nodes.options_mut().own_flags[1] = vec!["--rack=c".into()];
+    kore.nodes.restart(1).unwrap();
+    let is_spread = async || !kore.run("cluster status --wait 60s").text().contains("The loss of");
+    until("no rack is named", is_spread).await;
+}
+
+#[tokio::test]
+async fn a_node_is_strictly_ready_only_while_another_may_stop() {
+    let mut kore = Kore::start_with_http(3).await;
+    let (first, last) = (kore.http(0), kore.http(2));
+    until("it is ready", async || first.get("/readyz/strict").await.status == 200).await;
+
+    // A rebooted node cannot end its probation, because it does not hear the second.
+    kore.nodes.forget_flush_record(2);
+    kore.nodes.kill(2);
+    kore.nodes.freeze(1);
+    kore.nodes.restart(2).unwrap();
+    for http in [&first, &last] {
+        let is_refused = async || {
+            http.send("GET", "/readyz/strict", None).await.is_ok_and(|it| it.status == 503)
+        };
+        until("it is not ready", is_refused).await;
+    }
+    kore.nodes.thaw(1);
+    for http in [&first, &last] {
+        until("it is ready", async || http.get("/readyz/strict").await.status == 200).await;
+    }
 }

@@ -29,7 +29,7 @@ use super::error::HttpError;
 use super::{GatewayState, HttpGateway};
 use crate::security::{Principal, Protocol};
 
-const PROBES: [&str; 2] = ["/livez", "/readyz"];
+const PROBES: [&str; 3] = ["/livez", "/readyz", "/readyz/strict"];
 /// The routes whose responses describe a batch that was sent earlier.
 const QUESTIONS: [&str; 2] = ["/v1/batch/outcome", "/v1/batch/cancel"];
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \

@@ -103,6 +103,7 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
     let about_the_cluster = console::routes()
         .route("/livez", get(probes::livez))
         .route("/readyz", get(probes::readyz))
+        .route("/readyz/strict", get(probes::strictly_ready))
         .route("/metrics", get(prometheus::scrape))
         .route("/openapi.yaml", get(async || ([(CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .route_layer(from_fn_with_state(gateway.clone(), guard::require_cluster_read));

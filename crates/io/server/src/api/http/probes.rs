@@ -1,8 +1,9 @@
-//! The liveness and readiness probes. Both judge this node alone, and contact no other.
+//! The liveness and readiness probes. They judge this node alone, and contact no other.
 //!
-//! A fault elsewhere must not fail them. An orchestrator would then restart healthy nodes, or take
+//! A fault elsewhere must fail none but the strict one, which routes no client. An orchestrator would then restart healthy nodes, or take
 //! them all out of service because one partition has lost its quorum.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -51,7 +52,21 @@ pub async fn livez(gateway: GatewayState) -> (StatusCode, &'static str) {
 }
 
 pub async fn readyz(gateway: GatewayState) -> (StatusCode, String) {
-    match readiness(gateway.api().ok()) {
+    answer(readiness(gateway.api().ok()))
+}
+
+/// `GET /readyz/strict`: whether the node is ready, and knows of no reason why another should not stop.
+pub async fn strictly_ready(gateway: GatewayState) -> (StatusCode, String) {
+    let api = gateway.api().ok();
+    let is_ready = readiness(api);
+    let Some(api) = api.filter(|_| is_ready.is_ok()) else { return answer(is_ready) };
+    let status = api.status().await;
+    let reason = kore_health::reason_to_wait(&api.node.view.map(), &status);
+    answer(reason.map_or(Ok(()), |it| Err(it.summary())))
+}
+
+fn answer(readiness: Result<(), impl Display>) -> (StatusCode, String) {
+    match readiness {
         Ok(()) => (StatusCode::OK, "ready\n".into()),
         Err(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
     }

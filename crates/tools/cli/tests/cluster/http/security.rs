@@ -11,7 +11,7 @@ use crate::support::http::{Answer, Http};
 use crate::support::{Kore, STREAM, TABLE, key, until};
 
 /// They need `read:cluster`.
-const CLUSTER_ROUTES: [&str; 13] = [
+const CLUSTER_ROUTES: [&str; 14] = [
     "/",
     "/console/browse.js",
     "/console/chart.js",
@@ -25,6 +25,7 @@ const CLUSTER_ROUTES: [&str; 13] = [
     "/metrics",
     "/openapi.yaml",
     "/readyz",
+    "/readyz/strict",
 ];
 /// They need a right on what they name.
 pub const DATA_ROUTES: [&str; 7] = [
@@ -240,7 +241,8 @@ async fn the_console_shows_only_the_keys_and_groups_that_its_user_may_read() {
 async fn open_probes_open_nothing_else() {
     let kore = secured(1, &["--open-probes"]).await;
     for route in [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS, &["/livez/../metrics"]].concat() {
-        let expected = if ["/livez", "/readyz"].contains(&route) { 200 } else { 401 };
+        let expected =
+            if ["/livez", "/readyz", "/readyz/strict"].contains(&route) { 200 } else { 401 };
         assert_eq!(status(&kore.http(0), route).await, expected, "{route}");
     }
 }
