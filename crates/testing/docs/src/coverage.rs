@@ -7,6 +7,8 @@ use crate::{Block, blocks, root};
 
 /// A test parses each use of these with the program's own parser.
 const PARSED: [&str; 3] = ["kore", "kore-faults", "cargo xtask"];
+/// A test runs each block that uses these.
+const RUN: [&str; 1] = ["deploy/patch.sh"];
 /// The shell's own words, which need no test.
 const BUILT_IN: [&str; 9] = ["for", "done", "if", "fi", "export", "echo", "exit", "cd", "sleep"];
 
@@ -38,7 +40,12 @@ fn check(block: &Block) -> Result<(), String> {
 
 fn check_command(words: &[String]) -> Result<(), String> {
     let line = words.join(" ") + " ";
-    if PARSED.iter().chain(&BUILT_IN).any(|program| line.starts_with(&format!("{program} "))) {
+    if PARSED
+        .iter()
+        .chain(&RUN)
+        .chain(&BUILT_IN)
+        .any(|program| line.starts_with(&format!("{program} ")))
+    {
         return Ok(());
     }
     if words[0] != "cargo" {

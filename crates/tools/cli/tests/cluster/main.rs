@@ -67,6 +67,7 @@ mod memory;
 mod outages;
 mod outcomes;
 mod overload;
+mod patching;
 mod racks;
 mod raft_groups;
 mod random;

@@ -6,7 +6,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
@@ -26,7 +26,29 @@ use crate::support::{BINARY, Kore, STREAM, TABLE, committed, key, until};
 const STOP: Duration = Duration::from_secs(20 * 60);
 /// Shorter than the stop, and longer than any test.
 const BRIEF: Duration = Duration::from_secs(10 * 60);
-const NEW_BOOT: &str = "unshare --user --map-root-user --time --boottime=1";
+const NEW_BOOT: &str = "unshare --user --map-root-user --time --boottime";
+
+pub fn can_reboot() -> bool {
+    let can =
+        Command::new("sh").args(["-c", &format!("{NEW_BOOT}=1 true")]).status().unwrap().success();
+    if !can {
+        kore_local::skip_test_without("`unshare`, and permission to make namespaces");
+    }
+    can
+}
+
+/// Writes a program to `dir` that is `kore`, as it runs in the `boot` of this number.
+pub fn rebooted_binary(dir: &Path, boot: u32) -> PathBuf {
+    let path = dir.join(format!("boot-{boot}"));
+    write_script(&path, &format!("exec {NEW_BOOT}={boot} '{BINARY}' \"$@\""));
+    path
+}
+
+/// A file that this process had open for writing could not be run while another test forks.
+pub fn write_script(path: &Path, code: &str) {
+    let write = r#"printf '#!/bin/sh\n%s\n' "$1" > "$0" && chmod +x "$0""#;
+    assert!(Command::new("sh").args(["-c", write]).arg(path).arg(code).status().unwrap().success());
+}
 
 /// The machines of one cluster, before and after their stop.
 pub struct Machines {
@@ -36,11 +58,7 @@ pub struct Machines {
 
 impl Machines {
     pub fn new(is_synchronised: bool) -> Option<Self> {
-        if !Command::new("sh").args(["-c", &format!("{NEW_BOOT} true")]).status().unwrap().success()
-        {
-            kore_local::skip_test_without("`unshare`, and permission to make namespaces");
-            return None;
-        }
+        can_reboot().then_some(())?;
         let machines =
             Self { clock: WallClock::new(-(STOP.as_secs() as i64))?, dir: TempDir::new().unwrap() };
         machines.set_synchronised(is_synchronised);
@@ -77,22 +95,7 @@ impl Machines {
 
     /// The `kore` program, as it runs after the reboot.
     pub fn rebooted_binary(&self) -> PathBuf {
-        let (path, script) = (
-            self.dir.path().join("rebooted"),
-            format!("#!/bin/sh\nexec {NEW_BOOT} '{BINARY}' \"$@\"\n"),
-        );
-        // A file that this process had open for writing could not be run while another test forks.
-        let write = r#"printf %s "$1" > "$0" && chmod +x "$0""#;
-        assert!(
-            Command::new("sh")
-                .args(["-c", write])
-                .arg(&path)
-                .arg(script)
-                .status()
-                .unwrap()
-                .success()
-        );
-        path
+        rebooted_binary(self.dir.path(), 1)
     }
 
     fn reboot(&self, kore: &mut Kore) {

@@ -1,0 +1,122 @@
+//! Runs the commands of `docs/patching.md`. The test stands in for `ssh`, and starts each rebooted node
+//! in a new time namespace, which is a new boot to it.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use kore_local::Options;
+use tokio::task::block_in_place;
+
+use crate::reboots::{can_reboot, rebooted_binary, write_script};
+use crate::support::load::Load;
+use crate::support::{BINARY, Kore, TABLE, until};
+
+/// Each host's name begins with its zone.
+async fn start(hosts: &[&str], options: Options) -> Kore {
+    let own_flags = hosts.iter().map(|it| vec![format!("--rack={}", &it[..1])]).collect();
+    Kore::start_with(Options { own_flags, ..options }).await
+}
+
+/// Runs the shell's `code`, and does what it asks of each host. Returns the hosts that it rebooted.
+fn run(code: &str, hosts: &[&str], kore: &mut Kore) -> Vec<String> {
+    let dir = tempfile::tempdir().unwrap();
+    write_script(&dir.path().join("ssh"), r#"echo "ssh $*"; read -r _"#);
+    write_script(&dir.path().join("kore"), &format!(r#"exec '{BINARY}' "$@""#));
+    let mut shell = Command::new("timeout")
+        .args(["300", "sh", "-ec", code])
+        .envs(kore.command("").get_envs().filter_map(|(name, value)| Some((name, value?))))
+        .env("PATH", format!("{}:{}", dir.path().display(), std::env::var("PATH").unwrap()))
+        .current_dir(kore_docs::root())
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let (mut answers, mut rebooted) = (shell.stdin.take().unwrap(), Vec::new());
+    for line in BufReader::new(shell.stdout.take().unwrap()).lines().map(Result::unwrap) {
+        println!("{line}");
+        let Some((host, command)) = line.strip_prefix("ssh ").and_then(|it| it.split_once(' '))
+        else {
+            continue;
+        };
+        let node = hosts.iter().position(|it| *it == host).unwrap();
+        if command == "systemctl stop kore" {
+            kore.nodes.forget_flush_record(node);
+            assert!(kore.nodes.stop(node).unwrap().success());
+        } else if command == "systemctl reboot" {
+            let boot = rand::random_range(1..1_000_000);
+            kore.nodes.options_mut().binary = rebooted_binary(kore.nodes.dir(), boot);
+            kore.nodes.restart(node).unwrap();
+            rebooted.push(host.to_owned());
+        }
+        writeln!(answers).unwrap();
+    }
+    assert!(shell.wait().unwrap().success());
+    rebooted
+}
+
+/// Kills the nodes, and waits until they count as dead.
+async fn lose(nodes: &[usize], kore: &mut Kore) {
+    nodes.iter().for_each(|&node| kore.nodes.kill(node));
+    until("the map shows them as silent", async || {
+        let map = kore.client.describe().await;
+        map.is_ok_and(|map| map.nodes().filter(|it| map.is_silent(it.0)).count() == nodes.len())
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(12)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_secured_zones_are_patched_by_the_manual_and_again_with_one_zone_down() {
+    if !can_reboot() {
+        return;
+    }
+    let hosts = ["c1", "a1", "b1", "c2", "a2", "b2"];
+    let mut kore = start(&hosts, Options { secure: true, ..Kore::options(6) }).await;
+    let user = kore.run(&format!("user create shop --grant read:table:{TABLE}")).text().to_owned();
+    kore.run(&format!("table put {TABLE} order/7 paid")).text();
+    let mut blocks = kore_docs::blocks();
+    blocks.retain(|it| it.page == "docs/patching.md");
+    let [all_up, zone_down] = &blocks[..] else { panic!("the page has other blocks") };
+
+    let load = Load::start(&kore).await;
+    assert_eq!(block_in_place(|| run(&all_up.code, &hosts, &mut kore)).len(), 6);
+    // The harder case, in which the control group has no voter to spare.
+    let voters = [0, 1, 2, 3, 4].map(|node| kore.nodes.address(node)).join(" ");
+    kore.run(&format!("cluster voters {voters}")).text();
+    kore.run("cluster status --wait 60s").text();
+    lose(&[0, 3], &mut kore).await;
+    assert_eq!(block_in_place(|| run(&zone_down.code, &hosts, &mut kore)).len(), 4);
+
+    load.advance().await;
+    let token = kore.nodes.dir().join("shop.token");
+    std::fs::write(&token, user).unwrap();
+    let get = format!("table get {TABLE} order/7 --token-file {}", token.display());
+    assert!(kore.run(&get).text().contains("paid"));
+    [0, 3].into_iter().for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.run("cluster status --wait 60s").text();
+    load.audit(&kore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_nodes_with_no_ntp_are_rebooted_in_turn_beside_a_dead_one() {
+    if !can_reboot() {
+        return;
+    }
+    let (hosts, flags) = (["a", "b", "c"], vec!["--clock-sync-file=/nonexistent".into()]);
+    let options = Options { flags, trusts_clock: false, reserves_http: true, ..Kore::options(3) };
+    let mut kore = start(&hosts, options).await;
+    let load = Load::start(&kore).await;
+    lose(&[2], &mut kore).await;
+    kore.run("cluster status --except 2").failed(1, &["Node 3 is unreachable"]);
+    kore.run("cluster status --except d").failed(2, &["no node or rack is named `d`"]);
+
+    let code = "PATCH=true DOWN=3 deploy/patch.sh a b a b";
+    assert_eq!(block_in_place(|| run(code, &hosts, &mut kore)).len(), 4);
+    load.advance().await;
+    let http = kore.http(0);
+    until("it is ready", async || http.get("/readyz/strict").await.status == 200).await;
+    kore.nodes.restart(2).unwrap();
+    kore.run("cluster status --wait 60s").text();
+    load.audit(&kore).await;
+}

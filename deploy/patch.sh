@@ -1,0 +1,12 @@
+#!/bin/sh
+# Patches and reboots the hosts in turn. See docs/patching.md.
+set -eu
+wait_until_healthy() { kore cluster status --wait 30m ${DOWN:+--except "$DOWN"}; }
+
+wait_until_healthy
+for host in "$@"; do
+  ssh "$host" "${PATCH:?name the command that patches a host}"
+  ssh "$host" systemctl stop kore
+  ssh "$host" systemctl reboot || test $? = 255 # The reboot may cut the connection.
+  wait_until_healthy
+done
