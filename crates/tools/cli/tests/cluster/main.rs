@@ -92,4 +92,5 @@ mod streams;
 mod tables;
 mod threads;
 mod undecided;
+mod upgrade_command;
 mod upgrades;
