@@ -28,7 +28,7 @@ const REWRITE_DELAY: Duration = Duration::from_millis(500);
 /// The log is trimmed by whole segments, and a checkpoint takes time.
 const PREPARED_LOG_BYTES: u64 = 2 * SHORT_LOG_BYTES;
 /// A log that has not shrunk for this long is kept for a backup or a lagging replica.
-const LOG_PATIENCE: Duration = Duration::from_secs(5);
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The parts of the estimate, in seconds. They were measured on the machine of `docs/performance.md`.
 const FIXED: f64 = 0.5;
@@ -105,7 +105,7 @@ impl QuickStart {
                 shortest_log = (node.log_bytes(), Instant::now());
             }
             let is_log_done = shortest_log.0 <= PREPARED_LOG_BYTES
-                || shortest_log.1.max(rewritten_at).elapsed() > LOG_PATIENCE;
+                || shortest_log.1.max(rewritten_at).elapsed() > LOG_TIMEOUT;
             let is_done = is_log_done && began > rewritten_at + REWRITE_DELAY;
             if !self.report(node, |it| it.is_done |= is_done) {
                 return;

@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use kore_model::{Offset, RaftGroupId};
 use kore_storage::{Checkpoints, Error, EventStore, MemoryDisk, WalHealth};
 
@@ -27,7 +26,7 @@ fn the_log_does_not_go_on_after_a_flush_that_is_only_cached() {
 fn a_checkpoint_that_is_only_cached_is_not_loaded() {
     let disk = MemoryDisk::new();
     let open = || Checkpoints::open(Arc::new(disk.clone())).unwrap();
-    let load = || open().load(RaftGroupId(0)).unwrap().map(Result::unwrap).collect::<Vec<Bytes>>();
+    let load = || open().load(RaftGroupId(0)).unwrap();
     let files = open();
     files.save(RaftGroupId(0), true, &[noise(0, 600)], true).unwrap();
     files.save(RaftGroupId(0), false, &[noise(1, 600)], true).unwrap();

@@ -60,7 +60,7 @@ fn a_bad_sector_in_a_checkpoint_is_reported_once_and_leaves_an_earlier_one() {
     let load = |disk: &MemoryDisk| -> (Checkpoints, Vec<Bytes>) {
         let files = Checkpoints::open(Arc::new(disk.clone())).unwrap();
         let blocks = files.groups().into_iter().flat_map(|it| files.load(it).unwrap());
-        let blocks = blocks.map(Result::unwrap).collect();
+        let blocks = blocks.collect();
         (files, blocks)
     };
     let (whole, blocks) = (MemoryDisk::new(), Vec::from_iter((0..8).map(|seed| noise(seed, 300))));

@@ -1,9 +1,9 @@
 //! `kore cluster upgrade`. See `journal/upgrade-by-one-command.md`.
 //!
-//! The command keeps no state. It surveys the nodes, takes the one step that is due, and surveys them
+//! The command keeps no state. It inspects the nodes, takes the one step that is due, and inspects them
 //! again. So it goes on from wherever a kill has left it, or any node.
 
-mod survey;
+mod inspection;
 
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -19,7 +19,7 @@ use kore_wire::pb::{UpgradeRequest, UpgradeStatus, UpgradeStep};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use self::survey::{ASKED_AT_ONCE, Obstacle, Remainder, Survey, describe};
+use self::inspection::{ASKED_AT_ONCE, Inspection, Obstacle, Remainder, describe};
 use super::version::Versions;
 use crate::confirm::confirm;
 use crate::connection::Connection;
@@ -142,7 +142,7 @@ impl Run<'_> {
             (self.connection.connector(), self.client.with_timeout(INSPECTION_TIMEOUT));
         loop {
             let map = self.client.map();
-            let left = match Survey::take(&inspector, &connector, &map).await?.remainder() {
+            let left = match Inspection::take(&inspector, &connector, &map).await?.remainder() {
                 Ok(left) => left,
                 Err(Obstacle::Lasting(failure)) => return Err(failure),
                 Err(Obstacle::Passing(why)) => {
@@ -228,7 +228,7 @@ impl Run<'_> {
     }
 
     /// Gives the first node the order, and waits until it has stopped. Whether the order has arrived
-    /// shows in the next survey, since a node may stop before it responds.
+    /// shows in the next inspection, since a node may stop before it responds.
     async fn switch(
         &mut self,
         map: &ClusterMap,

@@ -26,7 +26,7 @@ enum Found {
 }
 
 /// All the members' answers.
-pub struct Survey(BTreeMap<NodeId, Found>);
+pub struct Inspection(BTreeMap<NodeId, Found>);
 
 /// What an upgrade has yet to do.
 pub struct Remainder {
@@ -48,7 +48,7 @@ pub enum Obstacle {
     Lasting(Failure),
 }
 
-impl Survey {
+impl Inspection {
     pub async fn take(
         client: &Client,
         connector: &Connector,
