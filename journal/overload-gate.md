@@ -70,7 +70,7 @@ On the earlier build, after the load fell from 50,000 to 10,000, one update in t
 - **Shorter iterations did not pay.** They nearly halved the p99 at best, and cost about a tenth of the commits.
 - **A share that rises ever faster overshoots.** Gets that pass bring their batches 100 ms later. So the share speeds up only after 0.7 s without a queue, and is not cut while the wait falls fast.
 - **A lower share does not empty every queue.** With 300 ms added to each sync, batches wait for the log however few they are. Offered 12,000, the cluster committed 1,500 a second, nearly all in the first, and the share could not have risen again. With no gate it committed 2,200.
-  So a wait within twice a slow disk's own now counts for nothing, and is not refused. That rule was tested only against a model.
+  So a wait within twice a slow disk's own now counts for nothing, and is not refused. That rule was tested only against a model, and [has since been replaced](slow-disks.md).
 
 ## What a second reader found
 
@@ -86,6 +86,32 @@ These are single runs on three to six cores of a host with a load of 100 to 190.
 - **An import stopped at the first refusal.** It now sends the batch again, for up to a minute.
 - **These held:** one process that fires 100,000 puts, or has 6,000 callers in a loop, and a leader's death at 10,000 updates a second, were refused nothing. By reading, no library calls a batch that may have run "not attempted", and no refusal makes a dead letter.
 
+## A second round
+
+The rig is that of [slow-disks](slow-disks.md#what-was-measured), which also mends the collapse with syncs of 38 and 300 ms. Other work on the host halved the capacity in some runs, so these single runs show only large effects.
+
+- **Overload was taken for a bulk load.** Any one period in which most calls came on deep connections gave three seconds of grace. But 300 clients that offer twice the capacity have 100 unanswered calls each after 0.35 s.
+  Now the majority is of all calls since the backlog began, which needs no timer. With `--hot-share 100` at 80,000, the first three seconds had a p99 of 3,146, 1,114 and 1,180 ms, and then of 557, 254 and 262.
+  Twelve clients that sent 72,000 updates in 0.8 s were still refused nothing, in seven runs.
+- **The first share is the part of the requests that was served,** and at least a half. From a whole share, cuts of a tenth needed 0.35 s to get there. This was not measured by itself.
+
+| load, where the cluster can commit about 45,000 | commits a second | p99 of commits in each second after the first, in ms |
+|---|--:|---|
+| 80,000 for a minute, on a busy host | 41,700 | 119 to 557, and over 250 in 14 seconds of 59. The generator's own p99 of lateness was 140. |
+| … and then 15,000 | all from the second second | 39, 8, 15, 6, 59, 15 |
+| 76,000 for 7 s, while the host was quiet | 48,300 | 119 to 172 |
+| 70,000, and the hot leader is killed | 31,000 to 38,000 after it | 254 and 377 before, 508 in that second, and then 139 to 180 |
+| 55,000 with `--impatient` | 36,000 | about 4,000, with a generator that ran 2.8 s late |
+| 20,000 in fourfold bursts, two runs | all, with no refusal | 86 to 106; 221 to 508 on a busy host |
+
+Halving the queue's 30 and 60 ms, and starting 80 requests in an iteration, could not be told from the noise.
+
+**A library still does not retry a refusal.** Under a lasting overload, a retry only takes the place of a newer call, and makes both late. A short overload is what a retry would help with, and the queue waits that out.
+What users lost by it was the gate closing for a disk, and that is mended.
+
+**No single rule was found for bulk loads.** Two clients that overload a node for good look just like a bulk load, until it has lasted. They still get three seconds of grace.
+A window on each connection would make every such load wait in its client, but it would also cap one fast client on a slow network, and never refuse it.
+
 ## Options that were not built
 
 | option | |
@@ -97,6 +123,6 @@ These are single runs on three to six cores of a host with a load of 100 to 190.
 ## What is left
 
 - **`--impatient` was not shown.** Its callers repeat each refused update for 5 s, ten times a second. Offered 42,000 and 45,000, that saturated the generator, which then ran 2 s late.
-- **A disk that is the limit** shows only once its writes wait 200 ms, or its votes 75. Commits' p99 will then be well over 250 ms. That is argued, and not measured.
+- **A disk that is the limit** shows only once its writes are queued for 200 ms. Commits' p99 will then be well over 250 ms. That is argued, and not measured.
 - **The second of a failover** misses 250 ms, because clients spread their backlog over 400.
 - The shares of coupled shards rise and fall together, by about a quarter, once a second. Shards then idle for a part of each cycle.

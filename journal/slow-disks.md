@@ -32,9 +32,11 @@ depending on the host. These are single verified runs of 8 to 22 s. Delays came 
 | One disk's syncs take 1 s. | 15,000 | 1,507, 1,245, 16 | 53 at worst |
 | It recovers just as a second does the same. | 15,000 | 4,456, 4,063, 3,146, 2,032, 1,442, 254 | 852, 377, 1,114, 459, 12 |
 | All syncs take 38 ms. | 60,000 | 19,000 commits a second, and 3,900 at first | 39,600, and 33,900 at least |
+| All syncs take 300 ms. | 15,000 | 2,500 a second; 99,975 failed | 15,000 a second, with a median of 820 ms; none failed |
 | Two disks of three take 150 ms. | 5,000; 15,000 | down to 18% of the load, and short of it for 6 s | down to 43%, for 3 s |
 
-The changes were measured together. By the nodes' traces, the first three rows are due to the hold, and the first also to the demotion. The last two are due to the vote window.
+The changes were mostly measured together. By argument, the first three rows are due to the hold, and the first also to the demotion. The fourth and the last are due to the vote window.
+With syncs of 300 ms, the hold and the vote window gave 10,500 a second, and the remote coordinators' window the rest.
 
 These needed no change:
 
