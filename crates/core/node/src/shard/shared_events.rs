@@ -37,7 +37,12 @@ impl Applier {
     pub fn prepare_for(&mut self, snapshot: &RaftGroupState, effects: &mut Vec<Effect>) {
         let Some(gap) = self.former_gap() else { return self.enter_term(snapshot.term(), effects) };
         let start = snapshot.epoch_starts().iter().find(|it| last_entry(it) == gap.after);
-        let mut ends = start.map(|it| it.next_offsets.clone()).unwrap_or_default();
+        // The leader may have committed nothing since the gap. One term has one log, so all of such a
+        // snapshot is shared.
+        let last = Self::last_applied_of(snapshot);
+        let is_before_gap = last.term == gap.after.term && last.index <= gap.after.index;
+        let earlier = is_before_gap.then(|| snapshot.next_offsets());
+        let mut ends = start.map(|it| &it.next_offsets).or(earlier).cloned().unwrap_or_default();
         ends.retain(|log, _| snapshot.next_offsets().contains_key(log));
         if !ends.is_empty() {
             rare!("a replica that had diverged kept its shared events");

@@ -222,6 +222,53 @@ fn a_replica_that_has_diverged_keeps_the_events_that_both_histories_share() -> J
     Ok(())
 }
 
+/// C is far behind and gets no snapshot, so nothing of the new epoch commits before B has its own.
+#[test]
+fn a_snapshot_from_before_the_epoch_lets_a_diverged_replica_keep_the_shared_events() -> Judgement {
+    for cuts_power in [false, true] {
+        let mut world = world(3, SMALL_LOG)?;
+        let events = leave_c_behind_with_events(&mut world)?;
+        write(&mut world, "shared", MANY)?;
+        let copy = leave_c_behind(&mut world)?;
+        write(&mut world, "lost", 5)?;
+        world.run_for(3 * A_MOMENT)?;
+        world.cluster.kill(B);
+        world.cluster.put_back(A, &copy);
+        [A, C].into_iter().for_each(|host| lose_events(&mut world, host));
+        world.cluster.network.intercept(|packet| {
+            let is_for_c = packet.to == NodeId(3) && packet.envelope.snapshot_chunk_end().is_some();
+            if is_for_c && packet.envelope.group() == GROUP {
+                Delivery::Drop
+            } else {
+                Delivery::Pass
+            }
+        });
+        trust(&mut world, [A, C])?;
+        world.expect("A leads", |world| world.cluster.leaders(GROUP) == [A])?;
+        world.cluster.kill(C);
+
+        // A simulated A fetches any number of events at once, and gives them back. So B's files are the proof.
+        let files = |world: &World| {
+            let paths = world.cluster[B].events_disk.files().into_iter().map(|it| it.0);
+            Vec::from_iter(paths.filter_map(|it| Some(it.split('.').nth(1)?.to_owned())))
+        };
+        let before = files(&world);
+        world.cluster.start(B);
+        world.expect("B has started over", |world| is_blank(world, B))?;
+        world.expect("B has a snapshot", |world| replica(world, B).keys > 0)?;
+        if cuts_power {
+            world.cluster.cut_power(B);
+            world.cluster.start(B);
+        }
+        world.cluster.network.heal();
+        world.cluster.start(C);
+        expect_events(&mut world, &events)?;
+        assert!(files(&world).iter().any(|it| before.contains(it)), "B dropped all its events");
+        world.converge()?;
+    }
+    Ok(())
+}
+
 /// B has no room for its snapshot, so its replica is moved to another node, and it never gets one.
 #[test]
 fn a_diverged_replica_that_leaves_while_starting_over_keeps_the_shared_events() -> Judgement {
