@@ -5,10 +5,12 @@ const LINE_BYTES: usize = 64;
 /// Begins to load the items into the cache, and does not wait for them. Any address will do.
 #[inline(always)]
 pub fn prefetch<T>(items: *const [T]) {
-    let len = items.len() * size_of::<T>();
+    let len = items.len().wrapping_mul(size_of::<T>());
     let (start, last) = (items.cast::<i8>(), len.saturating_sub(1));
-    for line in 0..last / LINE_BYTES + 1 {
-        prefetch_line(start.wrapping_add(line * LINE_BYTES));
+    let mut at = 0;
+    while at < last {
+        prefetch_line(start.wrapping_add(at));
+        at = at.wrapping_add(LINE_BYTES);
     }
     prefetch_line(start.wrapping_add(last));
 }

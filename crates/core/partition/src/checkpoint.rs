@@ -184,7 +184,7 @@ impl<'a> Item<'a> {
     #[inline(always)]
     fn plain_len(&self) -> Option<usize> {
         match self {
-            Self::Row(_, row) => Some(2 + row.packed_len()),
+            Self::Row(_, row) => Some(2 + row.sized().len()),
             Self::RequestId(RequestIdDelta::Outcomes(run)) => Some(run.plain_len()),
             _ => None,
         }

@@ -11,8 +11,8 @@ use kore_model::forgetting::{FORGETTING_ID, ForgetOrder};
 use kore_model::producer_offsets;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
-    AbortReason, CommittedOffset, EventOffset, FoundState, Offset, Timestamp, Version, WriteResult,
-    limits,
+    AbortReason, CommittedOffset, EventOffset, FoundState, Offset, PRODUCERS_ID, TableId,
+    Timestamp, Version, WriteResult, limits,
 };
 
 use crate::output::Outputs;
@@ -58,13 +58,24 @@ impl RaftGroupState {
             rare!("a batch met a dropped table or stream");
             return Err(AbortReason::Dropped.into());
         }
+        if let Precheck { meets_ttl: false, fails: false, plain_writes: Some(writes) } = precheck
+            && let Some(results) = self.next_versions(writes)
+        {
+            return Ok(results);
+        }
+        self.evaluate_ops(sub_batch, precheck)
+    }
+
+    #[inline(never)]
+    fn evaluate_ops(
+        &mut self,
+        sub_batch: &SubBatchRef,
+        precheck: Precheck,
+    ) -> Result<PartResults, EvalError> {
         if precheck.meets_ttl {
             self.expire_for(sub_batch)?;
         }
         let (mut results, mut read_bytes) = (PartResults::default(), 0);
-        if sub_batch.kinds() == Kinds::EVENT {
-            return Ok(results);
-        }
         for op in sub_batch.ops() {
             if precheck.meets_ttl || precheck.fails {
                 self.check_condition(op)?;
@@ -196,52 +207,63 @@ impl RaftGroupState {
         out: &mut Outputs,
     ) -> bool {
         let (mut step, mut writes) = (PublishStep::default(), evaluated.writes());
-        let (mut producer, mut first_offset) = (None, None);
+        let (mut has_producer, mut first_offset) = (false, None);
         for op in sub_batch.ops() {
-            let placed = match op.kind() {
-                OpKind::Put | OpKind::TtlPut | OpKind::Delete | OpKind::Add => {
-                    let (key, change) = (op.key(), op.change().expect("it is a write"));
-                    let version = match writes.next().expect("each write was evaluated") {
-                        WriteResult::Version(version) | WriteResult::Counter { version, .. } => {
-                            version
-                        }
-                        WriteResult::Added => self.next_version_of_add(key),
-                    };
-                    match key.table {
-                        START_OFFSETS_ID => self.apply_history_order(key, change, version, out),
-                        FORGETTING_ID => self.apply_forget_order(change),
-                        _ => self.write(key, change, version, ttl_start),
+            let placed = if op.is(Kinds::WRITES) {
+                let version = match writes.next().expect("each write was evaluated") {
+                    WriteResult::Version(version) | WriteResult::Counter { version, .. } => version,
+                    WriteResult::Added => self.next_version_of_add(op.key()),
+                };
+                match op.put() {
+                    Some((value, ttl_ms)) if !op.key().table.is_internal() => {
+                        self.put(op.key(), value, version, ttl_ms, ttl_start)
                     }
-                    if key.table == kore_model::PRODUCERS_ID {
-                        producer = Some(op);
-                    }
-                    None
+                    _ => has_producer |= self.apply_write(op, version, ttl_start, out),
                 }
-                OpKind::Event => {
-                    let (log, partition, event) = op.event(self.id);
-                    let offset = self.publish(log, event.to_shared(sub_batch.buffer), out);
-                    Some(EventOffset { partition, offset })
+                continue;
+            } else if op.is(Kinds::EVENT) {
+                self.apply_event(op, sub_batch.buffer, out)
+            } else {
+                match self.apply_part(op, sub_batch.buffer, &mut step, out) {
+                    ControlFlow::Continue(Some(placed)) => placed,
+                    ControlFlow::Continue(None) => continue,
+                    ControlFlow::Break(()) => return false,
                 }
-                OpKind::Bundle | OpKind::Publish | OpKind::CommitOffset => {
-                    match self.apply_part(op, sub_batch.buffer, &mut step, out) {
-                        ControlFlow::Continue(placed) => placed,
-                        ControlFlow::Break(()) => return false,
-                    }
-                }
-                OpKind::Expect | OpKind::NextOffset | OpKind::Read | OpKind::CheckOwner => None,
             };
-            if let Some(placed) = placed {
-                first_offset.get_or_insert(placed.offset);
-                self.spares.results.add_event(op.number(), placed);
-            }
+            first_offset.get_or_insert(placed.offset);
+            self.spares.results.add_event(op.number(), placed);
         }
-        if let Some((op, first)) = producer.zip(first_offset) {
-            self.keep_producer_offset(op.key(), op.change().expect("it is a write"), first);
+        if has_producer && let Some(first) = first_offset {
+            self.keep_producer_offset(sub_batch, first);
         }
         true
     }
 
-    /// Applies a bundle, an offset commit or a step of staged rows. It breaks if more of those are left.
+    /// Applies a write of any kind to any table. Returns whether that is the producers' table.
+    #[inline(never)]
+    fn apply_write(
+        &mut self,
+        op: Op,
+        version: Version,
+        ttl_start: Option<Timestamp>,
+        out: &mut Outputs,
+    ) -> bool {
+        let (key, change) = (op.key(), op.change().expect("it is a write"));
+        match key.table {
+            START_OFFSETS_ID => self.apply_history_order(key, change, version, out),
+            FORGETTING_ID => self.apply_forget_order(change),
+            _ => self.write(key, change, version, ttl_start),
+        }
+        key.table == PRODUCERS_ID
+    }
+
+    #[inline(always)]
+    fn apply_event(&mut self, op: Op, buffer: &Bytes, out: &mut Outputs) -> EventOffset {
+        let (log, partition, event) = op.event(self.id);
+        EventOffset { partition, offset: self.publish(log, event.to_shared(buffer), out) }
+    }
+
+    /// Applies what is neither a write nor an event. It breaks if a step leaves staged rows to publish.
     #[inline(never)]
     fn apply_part(
         &mut self,
@@ -267,7 +289,7 @@ impl RaftGroupState {
                 let version = self.next_version();
                 self.write(key, ChangeRef::Put { value, ttl: None }, version, None);
             }
-            _ => unreachable!("it is one of those"),
+            _ => {}
         }
         ControlFlow::Continue(None)
     }
@@ -283,8 +305,13 @@ impl RaftGroupState {
 
     /// Records where a Kafka producer's record batch went. Nothing else writes that row, and the lock
     /// on the producer's own row covers it.
-    fn keep_producer_offset(&mut self, producer: KeyRef, change: ChangeRef, first: Offset) {
-        let ChangeRef::Put { value: state, ttl } = change else { return };
+    #[inline(never)]
+    fn keep_producer_offset(&mut self, sub_batch: &SubBatchRef, first: Offset) {
+        let is_wanted = |op: &Op| op.is(Kinds::WRITES) && op.key().table == PRODUCERS_ID;
+        let op = sub_batch.ops().filter(is_wanted).last().expect("it writes a producer's row");
+        let (producer, Some(ChangeRef::Put { value: state, ttl })) = (op.key(), op.change()) else {
+            return;
+        };
         let key = KeyRef { table: producer.table, bytes: &producer_offsets::key(producer.bytes) };
         let old = self.row(key).map(|row| row.value).unwrap_or_default();
         if let Some(value) = &producer_offsets::add(old, state, first) {
@@ -314,30 +341,54 @@ impl RaftGroupState {
         version: Version,
         ttl_start: Option<Timestamp>,
     ) {
-        let mut sum = itoa::Buffer::new();
-        let (value, expires) = match change {
-            ChangeRef::Put { value, ttl: None } => (value, None),
-            ChangeRef::Put { value, ttl: Some(ttl) } => {
-                let start =
-                    ttl_start.filter(|_| !is_of_producers(key.table)).unwrap_or_else(|| {
-                        self.note_start();
-                        self.time_bounds.latest
-                    });
-                (value, Some(start + ttl))
+        match change {
+            ChangeRef::Put { value, ttl } => {
+                let ttl_ms = ttl.map(|it| (Timestamp(0) + it).0);
+                self.put(
+                    key,
+                    value,
+                    version,
+                    ttl_ms,
+                    ttl_start.filter(|_| !is_of_producers(key.table)),
+                );
             }
             ChangeRef::Add(add) | ChangeRef::Escrow(add) | ChangeRef::ExactEscrow(add) => {
-                let (value, expires) = self.sum_of(key, add.delta, version);
-                (sum.format(value).as_bytes(), expires)
+                let ((sum, expires), mut digits) =
+                    (self.sum_of(key, add.delta, version), itoa::Buffer::new());
+                let value = digits.format(sum).as_bytes();
+                self.put_row(key.table, RowRef { key: key.bytes, value, version, expires });
             }
             ChangeRef::Delete => {
                 if self.table_mut(key.table).delete(key.bytes) {
                     self.changes.deleted(key, version);
                 }
-                return;
             }
-        };
-        let row = RowRef { key: key.bytes, value, version, expires };
-        self.changes.put(key.table, row);
-        self.table_mut(key.table).put(row);
+        }
+    }
+
+    /// With no `ttl_start`, the row's TTL begins now.
+    #[inline(always)]
+    fn put(
+        &mut self,
+        key: KeyRef,
+        value: &[u8],
+        version: Version,
+        ttl_ms: Option<u64>,
+        ttl_start: Option<Timestamp>,
+    ) {
+        let expires = ttl_ms.map(|ttl_ms| {
+            let start = ttl_start.unwrap_or_else(|| {
+                self.note_start();
+                self.time_bounds.latest
+            });
+            Timestamp(start.0.saturating_add(ttl_ms))
+        });
+        self.put_row(key.table, RowRef { key: key.bytes, value, version, expires });
+    }
+
+    #[inline(always)]
+    fn put_row(&mut self, table: TableId, row: RowRef) {
+        self.changes.put(table, row);
+        self.table_mut(table).put(row);
     }
 }

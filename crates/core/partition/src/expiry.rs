@@ -107,16 +107,20 @@ impl RaftGroupState {
 }
 
 /// Whether a batch keeps this expired row: one that came in time, or one that depends on the row.
-#[inline]
+#[inline(always)]
 fn is_held(key: KeyRef, expires: Timestamp, intents: &Intents) -> bool {
     if is_being_published(key, intents) {
         return true;
     }
-    !intents.is_free(key)
-        && intents.holders(LockTarget::row(key)).any(|(intent, _)| {
-            intent.since < expires
-                || intent.sub_batch.open().parts().any(|(_, it)| row_observed(&it) == Some(key))
-        })
+    !intents.is_free(key) && is_held_by_lock(key, expires, intents)
+}
+
+#[inline(never)]
+fn is_held_by_lock(key: KeyRef, expires: Timestamp, intents: &Intents) -> bool {
+    intents.holders(LockTarget::row(key)).any(|(intent, _)| {
+        intent.since < expires
+            || intent.sub_batch.open().parts().any(|(_, it)| row_observed(&it) == Some(key))
+    })
 }
 
 /// The row whose current state the part depends on. A put or a delete depends on none.

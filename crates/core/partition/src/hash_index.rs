@@ -33,16 +33,23 @@ pub(crate) struct HashIndex<T> {
     hasher: DefaultHashBuilder,
 }
 
+/// Where a search has ended. It holds until the index next changes.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    part: usize,
+    slot: usize,
+}
+
 /// An array with linear probing. It always has a free slot, which ends every search.
 #[derive(Clone, Debug)]
-struct ProbeTable<T> {
+pub(crate) struct ProbeTable<T> {
     slots: Box<[Option<(KeyHash, T)>]>,
     len: usize,
 }
 
 impl KeyHash {
     #[inline(always)]
-    fn of(hash: u64) -> Self {
+    pub fn of(hash: u64) -> Self {
         Self(NonZeroU32::new(hash as u32).unwrap_or(NonZeroU32::MIN))
     }
 }
@@ -69,9 +76,24 @@ impl<T: Copy> HashIndex<T> {
         KeyHash::of(self.hasher.hash_one(key))
     }
 
-    /// Like [`Self::hash`], but it does not hash the length apart.
+    /// Like [`Self::hash`]. A key of 16 to 48 bytes is hashed as two or three numbers, which needs no call.
     #[inline(always)]
     pub fn hash_bytes(&self, key: &[u8]) -> KeyHash {
+        let mut hasher = self.hasher.build_hasher();
+        let (Some(first), Some(last), ..=48) = (key.first_chunk(), key.last_chunk(), key.len())
+        else {
+            return self.hash_other_bytes(key);
+        };
+        hasher.write_u128(u128::from_ne_bytes(*first) ^ key.len() as u128);
+        if key.len() > 32 {
+            hasher.write_u128(u128::from_ne_bytes(key.as_chunks().0[1]));
+        }
+        hasher.write_u128(u128::from_ne_bytes(*last));
+        KeyHash::of(hasher.finish())
+    }
+
+    #[inline(never)]
+    fn hash_other_bytes(&self, key: &[u8]) -> KeyHash {
         let mut hasher = self.hasher.build_hasher();
         hasher.write(key);
         KeyHash::of(hasher.finish())
@@ -97,40 +119,56 @@ impl<T: Copy> HashIndex<T> {
 
     /// Shows `check` the values with this hash, until it returns something.
     #[inline(always)]
-    pub fn find_map<R>(&self, hash: KeyHash, mut check: impl FnMut(T) -> Option<R>) -> Option<R> {
-        let part = &self.parts[self.part_of(hash)];
-        let mut slot = part.home(hash);
-        loop {
-            let (other, value) = part.slots[slot]?;
-            if other == hash
-                && let Some(found) = check(value)
-            {
-                return Some(found);
-            }
-            slot = part.after(slot);
-        }
+    pub fn find_map<R>(&self, hash: KeyHash, check: impl FnMut(T) -> Option<R>) -> Option<R> {
+        self.search(hash, check).1
+    }
+
+    /// Like [`Self::find_map`], with the place of what it found, or else the free one that the key would take.
+    #[inline(always)]
+    pub fn search<R>(
+        &self,
+        hash: KeyHash,
+        check: impl FnMut(T) -> Option<R>,
+    ) -> (Place, Option<R>) {
+        let part = self.part_of(hash);
+        let (slot, found) = self.parts[part].search(hash, check);
+        (Place { part, slot }, found)
+    }
+
+    /// The value at the place where a search has found it.
+    #[inline(always)]
+    pub fn value_mut(&mut self, Place { part, slot }: Place) -> &mut T {
+        self.parts[part].value_mut(slot)
     }
 
     #[inline]
     pub fn find_mut(&mut self, hash: KeyHash, is_match: impl Fn(T) -> bool) -> Option<&mut T> {
-        let part = self.part_mut(hash);
-        part.slots[part.search(hash, is_match)].as_mut().map(|(_, value)| value)
+        let (place, found) = self.search(hash, |it| is_match(it).then_some(()));
+        found.map(|()| self.value_mut(place))
     }
 
     /// Adds the value of a key that has none.
     #[inline]
     pub fn insert(&mut self, hash: KeyHash, value: T) {
-        self.part_mut(hash).insert(hash, value);
-        self.len += 1;
-        if self.len > AVERAGE_MAX * self.parts.len() {
+        self.fill(self.search(hash, |_| None::<()>).0, hash, value);
+    }
+
+    /// The same, at the place where a search for the key has ended.
+    #[inline(always)]
+    pub fn fill(&mut self, Place { part, slot }: Place, hash: KeyHash, value: T) {
+        self.parts[part].fill(slot, hash, value);
+        self.len = self.len.wrapping_add(1);
+        if self.len > AVERAGE_MAX.wrapping_mul(self.parts.len()) {
             self.split_next();
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, hash: KeyHash, is_match: impl Fn(T) -> bool) -> Option<T> {
         let part = self.part_mut(hash);
-        let value = part.remove(part.search(hash, is_match))?;
+        let (slot, found) = part.search(hash, |it| is_match(it).then_some(it));
+        let value = found?;
+        part.remove(slot);
         self.len -= 1;
         Some(value)
     }
@@ -164,7 +202,12 @@ impl<T: Copy> ProbeTable<T> {
         Self { slots: vec![None; SLOTS_MIN.max(2 * len)].into(), len: 0 }
     }
 
-    fn entries(&self) -> impl Iterator<Item = (KeyHash, T)> {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (KeyHash, T)> {
         self.slots.iter().flatten().copied()
     }
 
@@ -179,14 +222,33 @@ impl<T: Copy> ProbeTable<T> {
         if next == self.slots.len() { 0 } else { next }
     }
 
-    /// The slot of the matching entry, or else the free one that it would take.
-    #[inline]
-    pub fn search(&self, hash: KeyHash, mut is_match: impl FnMut(T) -> bool) -> usize {
+    /// Shows `check` the values with this hash, until it returns something. Also returns the slot of that
+    /// value, or else the free one that the key would take.
+    #[inline(always)]
+    pub fn search<R>(
+        &self,
+        hash: KeyHash,
+        mut check: impl FnMut(T) -> Option<R>,
+    ) -> (usize, Option<R>) {
         let mut slot = self.home(hash);
-        while self.slots[slot].is_some_and(|it| it.0 != hash || !is_match(it.1)) {
-            slot = self.after(slot);
+        loop {
+            // The end is a second way out of the loop, so that no step checks its bounds twice.
+            while let Some(entry) = self.slots.get(slot) {
+                let Some((other, value)) = *entry else { return (slot, None) };
+                if other == hash
+                    && let Some(found) = check(value)
+                {
+                    return (slot, Some(found));
+                }
+                slot += 1;
+            }
+            slot = 0;
         }
-        slot
+    }
+
+    #[inline(always)]
+    pub fn value_mut(&mut self, slot: usize) -> &mut T {
+        &mut self.slots[slot].as_mut().expect("a search has found it").1
     }
 
     /// Prefetches the slots that most searches read.
@@ -197,21 +259,22 @@ impl<T: Copy> ProbeTable<T> {
 
     #[inline]
     fn insert(&mut self, hash: KeyHash, value: T) {
-        self.fill(self.search(hash, |_| false), hash, value);
+        self.fill(self.search(hash, |_| None::<()>).0, hash, value);
     }
 
     /// Fills the free slot at which a search has ended.
-    #[inline]
+    #[inline(always)]
     pub fn fill(&mut self, slot: usize, hash: KeyHash, value: T) {
         self.slots[slot] = Some((hash, value));
-        self.len += 1;
+        self.len = self.len.wrapping_add(1);
         if self.len.wrapping_mul(10) > self.slots.len().wrapping_mul(7) {
             self.resize();
         }
     }
 
-    pub fn remove(&mut self, mut hole: usize) -> Option<T> {
-        let (_, value) = self.slots[hole]?;
+    /// Frees the slot at which a search has found a value.
+    #[inline(always)]
+    pub fn remove(&mut self, mut hole: usize) {
         let mut next = self.after(hole);
         while let entry @ Some((hash, _)) = self.slots[next] {
             // An entry may move back only as far as its home. Wrapping keeps the order round the end.
@@ -224,10 +287,9 @@ impl<T: Copy> ProbeTable<T> {
         self.slots[hole] = None;
         self.len -= 1;
         // The margin keeps a small index from shrinking and growing with every round of batches.
-        if 8 * self.len + 1024 < self.slots.len() {
+        if self.len.wrapping_mul(8).wrapping_add(1024) < self.slots.len() {
             self.resize();
         }
-        Some(value)
     }
 
     #[cold]
@@ -266,6 +328,17 @@ mod tests {
                 prop_assert_eq!((index.len(), index.values().count()), (set.len(), set.len()));
             }
         }
+    }
+
+    #[test]
+    fn every_byte_of_a_key_and_its_length_reach_its_hash() {
+        let index = HashIndex::<()>::default();
+        let keys = (0..70).flat_map(|len| {
+            (0..=len).map(move |set| Vec::from_iter((0..len).map(|at| 128 * u8::from(at == set))))
+        });
+        let hashes = Vec::from_iter(keys.map(|key| index.hash_bytes(&key).0));
+        // One seed in a thousand gives a pair by chance. A byte that is left out gives a pair for each length.
+        assert!(BTreeSet::from_iter(&hashes).len() + 3 >= hashes.len());
     }
 
     #[test]

@@ -92,7 +92,10 @@ impl RaftGroupState {
         priority: &Priority,
         sub_batch: &SubBatchRef,
     ) -> WaitDie {
-        for lock in sub_batch.locks() {
+        if sub_batch.id_lock().is_some_and(|lock| self.intents.is_locked(lock.target)) {
+            return self.settle_conflicts(own, priority, sub_batch);
+        }
+        for lock in sub_batch.stored_locks() {
             if self.intents.is_locked(lock.target) {
                 return self.settle_conflicts(own, priority, sub_batch);
             }
@@ -184,7 +187,10 @@ impl RaftGroupState {
         sub_batch: &SubBatchRef,
     ) -> IntentId {
         let id = self.intents.push(attempt, intent);
-        for lock in sub_batch.locks() {
+        if let Some(lock) = sub_batch.id_lock() {
+            self.intents.lock(id, lock);
+        }
+        for lock in sub_batch.stored_locks() {
             self.intents.lock(id, lock);
         }
         id

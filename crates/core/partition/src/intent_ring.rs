@@ -20,7 +20,7 @@ const ENDS: u32 = 0;
 
 /// The number of an intent's slot. It lasts until the intent is removed, or its entry has been applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct IntentId(u32);
+pub(crate) struct IntentId(pub u32);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Intents {
@@ -30,6 +30,11 @@ pub(crate) struct Intents {
     buckets: Vec<u32>,
     len: usize,
     locks: Locks,
+    totals: Totals,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Totals {
     /// How many are [`IntentState::Queued`]. There are nearly always none, and then releasing a lock
     /// has nobody to wake.
     queued: usize,
@@ -48,9 +53,9 @@ struct Link {
 
 impl Default for Intents {
     fn default() -> Self {
-        let (slots, locks, len, queued, read_bytes) = Default::default();
+        let (slots, locks, len, totals) = Default::default();
         let (links, buckets) = (vec![Link::default()], vec![ENDS]);
-        Self { slots, links, buckets, len, locks, queued, read_bytes }
+        Self { slots, links, buckets, len, locks, totals }
     }
 }
 
@@ -60,11 +65,11 @@ impl Intents {
     }
 
     pub fn has_queue(&self) -> bool {
-        self.queued > 0
+        self.totals.queued > 0
     }
 
     pub fn read_bytes(&self) -> usize {
-        self.read_bytes
+        self.totals.read_bytes
     }
 
     pub fn has_locks(&self) -> bool {
@@ -128,6 +133,7 @@ impl Intents {
     /// Adds the newest intent, with no lock. Its attempt must have none.
     #[inline(always)]
     pub fn push(&mut self, attempt: Attempt, intent: Intent) -> IntentId {
+        self.totals.count(&intent.state, 1);
         let id = IntentId(self.slots.insert((attempt, intent)) as u32);
         if self.links.len() == id.link() as usize {
             self.add_link();
@@ -135,7 +141,6 @@ impl Intents {
         self.link_last(id);
         self.chain(id, hash_of(attempt));
         self.len += 1;
-        self.count(id, 1);
         id
     }
 
@@ -153,15 +158,16 @@ impl Intents {
         *from = next_in_bucket;
         self.unlink(id);
         self.len -= 1;
-        self.count(id, -1);
-        self.slots.remove(id.slot()).1
+        let (_, intent) = self.slots.remove(id.slot());
+        self.totals.count(&intent.state, -1);
+        intent
     }
 
     #[inline(always)]
     pub fn set_state(&mut self, id: IntentId, state: IntentState) {
-        self.count(id, -1);
-        self.get_mut(id).state = state;
-        self.count(id, 1);
+        self.totals.count(&state, 1);
+        let old = std::mem::replace(&mut self.get_mut(id).state, state);
+        self.totals.count(&old, -1);
     }
 
     /// Gives the intent a position above that of every other.
@@ -195,6 +201,7 @@ impl Intents {
         self.locks.has(target)
     }
 
+    #[inline(always)]
     pub fn is_free(&self, key: KeyRef) -> bool {
         !self.has_locks() || !self.is_locked(LockTarget::row(key))
     }
@@ -221,7 +228,7 @@ impl Intents {
     /// Gives back the memory that a burst took. This may give the intents other slots.
     #[inline]
     pub fn shrink(&mut self) {
-        let has_few_locks = 16 * (self.locks.len() + SPARE_SLOTS) < self.locks.capacity();
+        let has_few_locks = 16 * (self.locks.len() + SPARE_SLOTS) < self.locks.queue_capacity();
         if has_few_locks || 16 * self.len() + SPARE_SLOTS < self.slots.capacity() {
             *self = self.compacted();
         }
@@ -255,19 +262,6 @@ impl Intents {
         let Link { older, newer, .. } = self.links[id.link() as usize];
         self.links[older as usize].newer = newer;
         self.links[newer as usize].older = older;
-    }
-
-    /// Adds the intent to the totals, or with a `sign` of -1 takes it out.
-    #[inline(always)]
-    fn count(&mut self, id: IntentId, sign: isize) {
-        let (total, amount) = match &self.slots[id.slot()].1.state {
-            IntentState::Voted(Vote::Yes { results, .. }) if !results.others().is_empty() => {
-                (&mut self.read_bytes, results.read_bytes())
-            }
-            IntentState::Queued => (&mut self.queued, 1),
-            _ => return,
-        };
-        *total = total.checked_add_signed(sign * amount as isize).expect("it was counted");
     }
 
     #[inline(always)]
@@ -305,6 +299,21 @@ impl Intents {
                 self.chain(id, self.links[id.link() as usize].hash);
             }
         }
+    }
+}
+
+impl Totals {
+    /// Adds an intent in this state, or with a `sign` of -1 takes it out.
+    #[inline(always)]
+    fn count(&mut self, state: &IntentState, sign: isize) {
+        let (total, amount) = match state {
+            IntentState::Voted(Vote::Yes { results, .. }) if results.has_others() => {
+                (&mut self.read_bytes, results.read_bytes())
+            }
+            IntentState::Queued => (&mut self.queued, 1),
+            _ => return,
+        };
+        *total = total.checked_add_signed(sign * amount as isize).expect("it was counted");
     }
 }
 

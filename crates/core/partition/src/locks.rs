@@ -3,14 +3,16 @@
 //! Holders and waiters share one queue, in order of arrival. A lock is granted when nothing ahead
 //! of it conflicts. A new request therefore treats waiters as holders, and cannot starve them.
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
+use std::hash::BuildHasher;
+
+use hashbrown::DefaultHashBuilder;
 use itertools::Itertools;
 use kore_model::{EventLogId, Layout, StreamId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::hash_index::{KeyHash, ProbeTable};
 use crate::intent_ring::IntentId;
 use crate::slab::Slab;
 use crate::{KeyRef, RequestIdPart};
@@ -52,20 +54,22 @@ pub(crate) struct Lock {
 }
 
 /// Who holds or waits for each target that is locked.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Locks {
-    /// Its hasher is seeded at random, because a client can choose its keys' targets.
-    targets: HashMap<LockTarget, Holders>,
+    targets: ProbeTable<Locked>,
+    /// It is seeded at random, because a client can choose its keys' targets.
+    hasher: DefaultHashBuilder,
     queues: Slab<Queue>,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Holders {
-    /// The usual case: one intent has a [`LockMode::Replace`] lock, and nobody waits.
-    Sole(IntentId),
-    /// The number of the target's queue.
-    Queued(u32),
-}
+#[repr(C, packed(4))]
+struct Locked(LockTarget, Holders);
+
+/// In the usual case this is the one intent that has a [`LockMode::Replace`] lock, while nobody waits.
+/// Otherwise it has [`Self::IS_QUEUE`], and the number of the target's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Holders(u32);
 
 type Queue = SmallVec<[(IntentId, LockMode); 2]>;
 
@@ -129,10 +133,33 @@ impl LockMode {
     }
 }
 
+impl Holders {
+    const IS_QUEUE: u32 = 1 << 31;
+
+    #[inline(always)]
+    fn sole(id: IntentId) -> Self {
+        assert!(id.0 < Self::IS_QUEUE, "intents fit in memory");
+        Self(id.0)
+    }
+
+    /// The number of the queue, or else the sole holder.
+    #[inline(always)]
+    fn queue(self) -> Result<usize, IntentId> {
+        self.0.checked_sub(Self::IS_QUEUE).map(|it| it as usize).ok_or(IntentId(self.0))
+    }
+}
+
+impl Default for Locks {
+    fn default() -> Self {
+        let (hasher, queues) = Default::default();
+        Self { targets: ProbeTable::for_len(0), hasher, queues }
+    }
+}
+
 impl Locks {
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.targets.is_empty()
+        self.len() == 0
     }
 
     /// How many targets are locked.
@@ -141,86 +168,101 @@ impl Locks {
         self.targets.len()
     }
 
-    /// About how many it has memory for.
+    /// How many queues it has memory for.
     #[inline]
-    pub fn capacity(&self) -> usize {
-        self.targets.capacity().max(self.queues.capacity())
+    pub fn queue_capacity(&self) -> usize {
+        self.queues.capacity()
     }
 
     #[inline(always)]
     pub fn has(&self, target: LockTarget) -> bool {
-        self.targets.contains_key(&target)
+        self.search(target).1.is_some()
     }
 
     #[inline]
     pub fn queue(&self, target: LockTarget) -> impl Iterator<Item = (IntentId, LockMode)> {
-        let (sole, queue) = match self.targets.get(&target) {
+        let (sole, queue) = match self.search(target).1.map(Holders::queue) {
             None => (None, &[][..]),
-            Some(&Holders::Sole(id)) => (Some((id, LockMode::Replace)), &[][..]),
-            Some(&Holders::Queued(number)) => (None, &self.queues[number as usize][..]),
+            Some(Err(id)) => (Some((id, LockMode::Replace)), &[][..]),
+            Some(Ok(number)) => (None, &self.queues[number][..]),
         };
         sole.into_iter().chain(queue.iter().copied())
     }
 
     pub fn sorted_targets(&self) -> impl Iterator<Item = LockTarget> {
-        self.targets.keys().copied().sorted_unstable()
+        self.targets.entries().map(|(_, Locked(target, _))| target).sorted_unstable()
     }
 
     #[inline(always)]
-    pub fn enqueue(&mut self, id: IntentId, lock: Lock) {
-        match self.targets.entry(lock.target) {
-            Entry::Vacant(free) if matches!(lock.mode, LockMode::Replace) => {
-                free.insert(Holders::Sole(id));
-            }
-            _ => self.join_queue(id, lock),
+    pub fn enqueue(&mut self, id: IntentId, Lock { target, mode }: Lock) {
+        let (slot, held) = self.search(target);
+        if held.is_none() && matches!(mode, LockMode::Replace) {
+            self.targets.fill(slot, self.hash(target), Locked(target, Holders::sole(id)));
+        } else {
+            self.join_queue(slot, held, target, (id, mode));
         }
     }
 
     /// Returns whether other locks are left on the target.
     #[inline(always)]
-    pub fn release(&mut self, id: IntentId, lock: Lock) -> bool {
-        let Entry::Occupied(entry) = self.targets.entry(lock.target) else { return false };
-        let is_last = match *entry.get() {
-            Holders::Sole(holder) => holder == id && matches!(lock.mode, LockMode::Replace),
-            Holders::Queued(number) => leave_queue(&mut self.queues, number, (id, lock.mode)),
+    pub fn release(&mut self, id: IntentId, Lock { target, mode }: Lock) -> bool {
+        let (slot, Some(holders)) = self.search(target) else { return false };
+        let is_last = match holders.queue() {
+            Err(holder) => holder == id && matches!(mode, LockMode::Replace),
+            Ok(number) => self.leave_queue(number, (id, mode)),
         };
         if is_last {
-            entry.remove();
+            self.targets.remove(slot);
         }
         !is_last
     }
 
-    #[inline(never)]
-    fn join_queue(&mut self, id: IntentId, lock: Lock) {
-        let mut new_queue = |first| {
-            let mut queue = Queue::new();
-            queue.push(first);
-            self.queues.insert(queue) as u32
-        };
-        let holders = match self.targets.entry(lock.target) {
-            Entry::Vacant(free) => {
-                free.insert(Holders::Queued(new_queue((id, lock.mode))));
-                return;
-            }
-            Entry::Occupied(held) => held.into_mut(),
-        };
-        let number = match *holders {
-            Holders::Sole(holder) => new_queue((holder, LockMode::Replace)),
-            Holders::Queued(number) => number,
-        };
-        *holders = Holders::Queued(number);
-        self.queues[number as usize].push((id, lock.mode));
+    #[inline(always)]
+    fn hash(&self, target: LockTarget) -> KeyHash {
+        KeyHash::of(self.hasher.hash_one(target))
     }
-}
 
-/// Returns whether that left the queue empty, and so freed it.
-#[inline(never)]
-fn leave_queue(queues: &mut Slab<Queue>, number: u32, entry: (IntentId, LockMode)) -> bool {
-    let queue = &mut queues[number as usize];
-    queue.retain(|it| *it != entry);
-    let is_empty = queue.is_empty();
-    if is_empty {
-        queues.remove(number as usize);
+    /// The target's slot and its holders, or else the free slot that it would take.
+    #[inline(always)]
+    fn search(&self, target: LockTarget) -> (usize, Option<Holders>) {
+        self.targets.search(
+            self.hash(target),
+            #[inline(always)]
+            |Locked(other, holders)| (other == target).then_some(holders),
+        )
     }
-    is_empty
+
+    #[inline(never)]
+    fn join_queue(
+        &mut self,
+        slot: usize,
+        held: Option<Holders>,
+        target: LockTarget,
+        entry: (IntentId, LockMode),
+    ) {
+        let queue = match held.map(Holders::queue) {
+            Some(Ok(number)) => return self.queues[number].push(entry),
+            Some(Err(holder)) => Queue::from_buf([(holder, LockMode::Replace), entry]),
+            None => Queue::from_buf_and_len([entry; 2], 1),
+        };
+        let locked = Locked(target, Holders(Holders::IS_QUEUE + self.queues.insert(queue) as u32));
+        match held {
+            Some(_) => *self.targets.value_mut(slot) = locked,
+            None => self.targets.fill(slot, self.hash(target), locked),
+        }
+    }
+
+    /// Returns whether that left the queue empty, and so freed it.
+    #[inline(never)]
+    fn leave_queue(&mut self, number: usize, entry: (IntentId, LockMode)) -> bool {
+        let queue = &mut self.queues[number];
+        if queue[..] != [entry] {
+            queue.retain(|it| *it != entry);
+            if !queue.is_empty() {
+                return false;
+            }
+        }
+        self.queues.remove(number);
+        true
+    }
 }

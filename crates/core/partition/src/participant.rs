@@ -155,7 +155,8 @@ impl RaftGroupState {
         let mut intent = self.intents.take(id);
         self.start_ttls_at(resolve, &mut intent.ttl_start);
         let sub_batch = &intent.sub_batch.open();
-        self.unlock(id, sub_batch.locks());
+        self.unlock(id, sub_batch.id_lock());
+        self.unlock(id, sub_batch.stored_locks());
         // No step is left, unless an old disk has lost some that home was told of.
         while !self.apply_intent(&intent, sub_batch, out) {}
         self.spares.results.clear();

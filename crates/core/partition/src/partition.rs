@@ -198,6 +198,7 @@ impl RaftGroupState {
     }
 
     /// Like [`Self::duplicate`], but it may say "too old" of a batch that can still commit.
+    #[inline(always)]
     pub(crate) fn stored_duplicate(&self, id: &RequestIdPart) -> Option<Duplicate> {
         self.request_ids.duplicate(id, self.time(), self.highest_time())
     }

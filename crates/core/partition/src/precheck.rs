@@ -10,6 +10,9 @@ use crate::sub_batch::{Kinds, SubBatchRef};
 const OBSERVERS: Kinds = (Kinds::EXPECT.union(Kinds::READ).union(Kinds::ADD))
     .union(Kinds::CHECK_OWNER)
     .union(Kinds::COMMIT_OFFSET);
+/// Those that need no evaluation beyond their conditions and a version.
+const PLAIN: Kinds = (Kinds::EXPECT.union(Kinds::EVENT).union(Kinds::BUNDLE)).union(VERSIONED);
+const VERSIONED: Kinds = Kinds::PUT.union(Kinds::TTL_PUT).union(Kinds::DELETE);
 
 /// It holds until the next change to a row.
 #[derive(Clone, Copy, Default)]
@@ -18,6 +21,9 @@ pub(crate) struct Precheck {
     pub meets_ttl: bool,
     /// Whether one of its conditions on a row fails.
     pub fails: bool,
+    /// A bit for each of its writes, if all are puts or deletes that fit [`crate::PlainWrites`], and
+    /// nothing else of it has a result or can fail.
+    pub plain_writes: Option<u8>,
 }
 
 impl Precheck {
@@ -36,14 +42,23 @@ impl RaftGroupState {
 
     #[inline(always)]
     pub(crate) fn precheck(&self, sub_batch: &SubBatchRef) -> Precheck {
-        let observes = sub_batch.kinds().intersects(OBSERVERS);
-        if observes { self.precheck_rows(sub_batch) } else { Precheck::default() }
+        match sub_batch.kinds() {
+            Kinds::EVENT => Precheck { plain_writes: Some(0), ..Precheck::default() },
+            kinds if kinds.intersects(OBSERVERS) => self.precheck_rows(sub_batch),
+            _ => Precheck::default(),
+        }
     }
 
     #[inline(never)]
     fn precheck_rows(&self, sub_batch: &SubBatchRef) -> Precheck {
         let mut found = Precheck::default();
+        // Any bit above the first eight says that the writes are not plain.
+        let mut writes = if PLAIN.contains(sub_batch.kinds()) { 0 } else { u32::MAX };
         for op in sub_batch.ops() {
+            if op.is(VERSIONED) {
+                let bit = 1 << op.number().min(u8::BITS);
+                writes |= if bit > writes { bit } else { u32::MAX };
+            }
             if op.has_condition() || op.is(OBSERVERS) {
                 let key = op.key();
                 let row = self.tables.get(&key.table).and_then(
@@ -54,6 +69,6 @@ impl RaftGroupState {
                 found.fails |= op.condition().is_some_and(|(_, expect)| !expect.holds_for(row));
             }
         }
-        found
+        Precheck { plain_writes: writes.try_into().ok(), ..found }
     }
 }

@@ -53,7 +53,7 @@ impl ReceiptParts {
     }
 
     /// Call this once it has each of the batch's results.
-    #[inline]
+    #[inline(always)]
     pub fn sort(&mut self) {
         sort(&mut self.reads);
         sort(&mut self.writes);
@@ -78,7 +78,7 @@ impl ReceiptParts {
             crate::encode(&(0u8, values(&self.reads)), &mut self.packed);
             start = self.packed.len();
         }
-        let room = start + varint::BYTES_MAX * (3 + 3 * self.writes.len() + 2 * self.events.len());
+        let room = start + varint::BYTES_MAX * 3 * (1 + self.writes.len() + self.events.len());
         if self.packed.len() < room {
             self.packed.resize(room, 0);
         }

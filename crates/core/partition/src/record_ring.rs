@@ -17,6 +17,8 @@ pub(crate) struct Records {
     rings: Vec<Ring>,
     /// The key of each ring, apart from the rings so that a search reads little.
     sessions: Vec<u128>,
+    /// The ring that last took a record. It is only a guess at the next.
+    latest: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -47,6 +49,7 @@ impl Records {
     #[inline(always)]
     pub fn insert(&mut self, attempt: Attempt, record: TxnRecord) -> bool {
         let at = self.ring_of(attempt).unwrap_or_else(|_| self.add_ring(attempt));
+        self.latest = at;
         let ring = &mut self.rings[at];
         match ring.place(attempt.sequence) {
             Err(place) if place == ring.records.len() => {
@@ -83,7 +86,11 @@ impl Records {
 
     #[inline(always)]
     fn ring_of(&self, attempt: Attempt) -> Result<usize, usize> {
-        self.sessions.binary_search(&key_of(attempt))
+        let key = key_of(attempt);
+        if self.sessions.get(self.latest) == Some(&key) {
+            return Ok(self.latest);
+        }
+        self.sessions.binary_search(&key)
     }
 
     /// Also drops the empty rings of the sessions that the attempt's has ended.

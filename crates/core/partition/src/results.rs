@@ -50,7 +50,36 @@ pub(crate) enum PartResult {
     Event(EventOffset),
 }
 
+/// The results of the writes among some [`PartResults`].
+pub(crate) struct WriteResults<'a> {
+    results: &'a PartResults,
+    /// How many results of any kind it has passed.
+    taken: usize,
+}
+
+impl Iterator for WriteResults<'_> {
+    type Item = WriteResult;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<WriteResult> {
+        let PartResults { base, plain, .. } = self.results;
+        if plain.added != 0 || self.taken >= plain.versioned.count_ones() as usize {
+            let written;
+            (written, self.taken) = self.results.write_from(self.taken)?;
+            return Some(written);
+        }
+        self.taken += 1;
+        Some(WriteResult::Version(Version(base.0.wrapping_add(self.taken as u64))))
+    }
+}
+
 impl PlainWrites {
+    /// The puts and deletes with these bits.
+    #[inline(always)]
+    pub(crate) fn versioned(versioned: u8) -> Self {
+        Self { versioned, added: 0 }
+    }
+
     /// The results of the intent at `position`.
     #[inline(always)]
     pub fn results(self, position: ApplyPosition) -> PartResults {
@@ -87,6 +116,11 @@ impl PartResults {
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.plain == PlainWrites::default() && self.others.is_none()
+    }
+
+    #[inline(always)]
+    pub(crate) fn has_others(&self) -> bool {
+        self.others.is_some()
     }
 
     /// All the results of the intent at `position`, if they fit in that form.
@@ -156,16 +190,21 @@ impl PartResults {
     }
 
     #[inline(always)]
-    pub(crate) fn writes(&self) -> impl Iterator<Item = WriteResult> {
-        let (mut plain, mut others) = (self.plain_writes(), self.others().iter());
-        let write = |(_, result): &(u32, PartResult)| match result {
-            PartResult::Write(written) => Some(*written),
-            _ => None,
+    pub(crate) fn writes(&self) -> WriteResults<'_> {
+        WriteResults { results: self, taken: 0 }
+    }
+
+    /// The first write's result after so many results, and how many it then has passed.
+    #[inline(never)]
+    fn write_from(&self, taken: usize) -> Option<(WriteResult, usize)> {
+        let plain = (self.plain.versioned | self.plain.added).count_ones() as usize;
+        let Some(others_taken) = taken.checked_sub(plain) else {
+            return Some((self.plain_writes().nth(taken)?.1, taken + 1));
         };
-        std::iter::from_fn(
-            #[inline(always)]
-            move || plain.next().map(|(_, written)| written).or_else(|| others.find_map(write)),
-        )
+        self.others()[others_taken..].iter().zip(taken + 1..).find_map(|(it, taken)| match it.1 {
+            PartResult::Write(written) => Some((written, taken)),
+            _ => None,
+        })
     }
 
     fn iter(&self) -> impl Iterator<Item = (u32, PartResult)> {

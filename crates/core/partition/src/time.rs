@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::output::Outputs;
 use crate::table::RowRef;
-use crate::{IdLifetime, KeyRef, RaftGroupState, RequestIdPart};
+use crate::{IdLifetime, KeyRef, PartResults, PlainWrites, RaftGroupState, RequestIdPart};
 
 /// A Raft group's state of time, once its log has had a leap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -136,6 +136,16 @@ impl RaftGroupState {
     #[inline(always)]
     pub(crate) fn next_version(&mut self) -> Version {
         self.next_version_keeping(None)
+    }
+
+    /// The results of the puts and deletes with these bits, unless their versions may have to skip some positions.
+    #[inline(always)]
+    pub(crate) fn next_versions(&mut self, writes: u8) -> Option<PartResults> {
+        (!self.spares.basis.is_inexact).then(|| {
+            let results = PlainWrites::versioned(writes).results(self.position);
+            self.position.0 += u64::from(writes.count_ones());
+            results
+        })
     }
 
     /// The version for an add, which keeps its row's lifetime.

@@ -22,18 +22,6 @@ pub fn take(bytes: &mut &[u8], bits: u32) -> Option<u64> {
     Some(value)
 }
 
-/// Like [`take`], for bytes that this process has written. It makes no call unless they end soon.
-#[inline(always)]
-pub fn take_own(bytes: &mut &[u8]) -> u64 {
-    let (value, len) = match **bytes {
-        [small @ ..0x80, ..] => (small.into(), 1),
-        [low, high @ ..0x80, ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, 2),
-        _ => decode_inline(bytes),
-    };
-    *bytes = &bytes[len..];
-    value
-}
-
 #[inline(always)]
 pub fn push(value: u64, out: &mut Vec<u8>) {
     #[inline(never)]
@@ -69,13 +57,6 @@ impl Writer<'_> {
         self.skip(len);
     }
 
-    /// Writes their length first.
-    #[inline(always)]
-    pub fn bytes(&mut self, bytes: &[u8]) {
-        self.number(bytes.len() as u64);
-        self.skip(bytes.len()).copy_from_slice(bytes);
-    }
-
     #[inline(always)]
     pub fn skip(&mut self, len: usize) -> &mut [u8] {
         let skipped;
@@ -106,11 +87,6 @@ fn put_bytewise(value: u64, into: &mut [u8]) -> usize {
 /// The integer and its length. If it is malformed, the length is more than any slice has.
 #[inline(never)]
 fn decode(bytes: &[u8]) -> (u64, usize) {
-    decode_inline(bytes)
-}
-
-#[inline(always)]
-fn decode_inline(bytes: &[u8]) -> (u64, usize) {
     let word = bytes.first_chunk().map_or(MORE_BITS, |word| u64::from_le_bytes(*word));
     let ends = !word & MORE_BITS;
     if ends == 0 {

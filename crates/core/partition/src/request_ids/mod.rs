@@ -51,6 +51,8 @@ pub enum Duplicate {
 #[derive(Clone, Debug)]
 pub(crate) struct RequestIds {
     window: Duration,
+    /// The same in milliseconds, which spares each lookup a division.
+    window_ms: u64,
     buckets: Unordered<HashMap<BucketKey, TimeBucket>>,
     /// The keys of all buckets, in order.
     keys: BTreeSet<BucketKey>,
@@ -119,6 +121,14 @@ impl StoredOutcome {
             || id.is_cancellation()
     }
 
+    #[cold]
+    fn duplicate(&self, id: &RequestIdPart) -> Duplicate {
+        match self.answers(id) {
+            true => Duplicate::Final(postcard::from_bytes(&self.outcome).expect("we encoded it")),
+            false => Duplicate::Reused,
+        }
+    }
+
     /// Leaves out the values that the batch read, or that its failed condition found.
     fn forget_values(&mut self) {
         let mut outcome = postcard::from_bytes(&self.outcome).expect("we encoded it");
@@ -168,6 +178,7 @@ impl RequestIds {
     pub fn new(window: Duration) -> Self {
         Self {
             window,
+            window_ms: (Timestamp(0) + window).0,
             buckets: Unordered::default(),
             keys: BTreeSet::new(),
             chosen: HashIndex::default(),
@@ -194,17 +205,21 @@ impl RequestIds {
         self.bytes
     }
 
+    /// The end of the window that begins at this time.
+    #[inline(always)]
+    fn window_end(&self, start: Timestamp) -> Timestamp {
+        Timestamp(start.0.saturating_add(self.window_ms))
+    }
+
     /// `now` is the log's time, and `highest` the latest that it has ever had.
+    #[inline(always)]
     pub fn duplicate(
         &self,
         id: &RequestIdPart,
         now: Timestamp,
         highest: Timestamp,
     ) -> Option<Duplicate> {
-        let found = self.find(id).map(|stored| match stored.answers(id) {
-            true => Duplicate::Final(postcard::from_bytes(&stored.outcome).expect("we encoded it")),
-            false => Duplicate::Reused,
-        });
+        let found = self.find(id).map(|stored| stored.duplicate(id));
         match (found, id.lifetime) {
             (committed @ Some(Duplicate::Final(Ok(_))), _) => committed,
             // Whatever else is found may be of a later use of the name, and hide a forgotten commit.
@@ -219,7 +234,7 @@ impl RequestIds {
                 Some(Duplicate::TooOld)
             }
             (None, IdLifetime::Generated { created } | IdLifetime::Lookup { created })
-                if created + self.window < highest =>
+                if self.window_end(created) < highest =>
             {
                 Some(Duplicate::TooOld)
             }
@@ -290,13 +305,14 @@ impl RequestIds {
         (until, stored)
     }
 
+    #[inline(always)]
     pub fn prefetch(&self, digest: &Digest, is_generated: bool) {
         if !is_generated {
             return self.chosen.prefetch(self.chosen.hash(u128::from_ne_bytes(*digest)));
         }
         let created = GeneratedId(u128::from_be_bytes(*digest)).created();
         if let Some(TimeBucket { index, .. }) =
-            self.buckets.get(&BucketKey::after(created + self.window))
+            self.buckets.get(&BucketKey::after(self.window_end(created)))
         {
             index.prefetch(index.hash(u128::from_ne_bytes(*digest)));
         }
@@ -305,9 +321,11 @@ impl RequestIds {
     /// `outcome` is [packed](pack).
     pub fn remember(&mut self, id: &RequestIdPart, outcome: &[u8], time_bounds: TimeBounds) {
         let (key, until, is_chosen) = match id.lifetime {
-            IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
-                (BucketKey::after(created + self.window), time_bounds.latest + self.window, false)
-            }
+            IdLifetime::Generated { created } | IdLifetime::Lookup { created } => (
+                BucketKey::after(self.window_end(created)),
+                self.window_end(time_bounds.latest),
+                false,
+            ),
             IdLifetime::Chosen { keep } => {
                 (BucketKey::after(time_bounds.latest + keep), time_bounds.latest, true)
             }
@@ -323,14 +341,12 @@ impl RequestIds {
         let outcome = PackedOutcome::from_slice(outcome);
         let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, outcome };
         // A generated ID can be in no other bucket.
-        let is_stored_anywhere = is_chosen && self.place_of_chosen(id.digest).is_some();
-        let mut was_saved = false;
-        self.insert_after(key, until, is_chosen, stored, |bucket| {
-            let is_stored =
-                if is_chosen { is_stored_anywhere } else { bucket.find(&id.digest).is_some() };
-            assert!(!is_stored, "a request ID gets one outcome");
-            was_saved = bucket.saved == bucket.outcomes.len();
-        });
+        let is_stored_elsewhere = is_chosen && self.place_of_chosen(id.digest).is_some();
+        let (was_saved, was_there) = self.add(key, until, is_chosen, stored);
+        assert!(
+            !if is_chosen { is_stored_elsewhere } else { was_there },
+            "a request ID gets one outcome"
+        );
         if was_saved {
             self.dirty.insert(key);
         }
@@ -438,7 +454,7 @@ impl RequestIds {
     fn find(&self, id: &RequestIdPart) -> Option<&StoredOutcome> {
         match id.lifetime {
             IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
-                self.buckets.get(&BucketKey::after(created + self.window))?.find(&id.digest)
+                self.buckets.get(&BucketKey::after(self.window_end(created)))?.find(&id.digest)
             }
             IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } | IdLifetime::FirstSent { .. } => {
                 self.place_of_chosen(id.digest).map(|place| self.outcome_at(place))
@@ -456,21 +472,21 @@ impl RequestIds {
     }
 
     fn insert(&mut self, key: BucketKey, until: Timestamp, is_chosen: bool, stored: StoredOutcome) {
-        self.insert_after(key, until, is_chosen, stored, |_| {});
+        self.add(key, until, is_chosen, stored);
     }
 
-    /// `look` is first shown the bucket, which saves it a search.
+    /// Returns whether the bucket had no unsaved outcome, and whether it had the ID's digest already.
     #[inline(always)]
-    fn insert_after(
+    fn add(
         &mut self,
         key: BucketKey,
         until: Timestamp,
         is_chosen: bool,
         stored: StoredOutcome,
-        look: impl FnOnce(&TimeBucket),
-    ) {
+    ) -> (bool, bool) {
         self.len += 1;
-        self.bytes += stored.bytes();
+        let bytes = stored.bytes();
+        self.bytes += bytes;
         let bucket = match self.buckets.get_mut(&key) {
             Some(bucket) => bucket,
             None => {
@@ -478,8 +494,7 @@ impl RequestIds {
                 self.buckets.get_mut(&key).expect("the bucket has been created")
             }
         };
-        look(bucket);
-        bucket.bytes += stored.bytes();
+        bucket.bytes += bytes;
         let TimeBucket { outcomes, index, .. } = bucket;
         // Doubling would leave a quarter of all this memory unused.
         if outcomes.len() == outcomes.capacity() {
@@ -492,10 +507,16 @@ impl RequestIds {
                 OutcomePlace(key, at),
             );
         }
-        index.insert(index.hash(u128::from_ne_bytes(stored.digest)), at);
-        prefetch_bytes(outcomes.as_ptr().wrapping_add(outcomes.len() + 2), 1);
+        let (hash, mut was_there) = (index.hash(u128::from_ne_bytes(stored.digest)), false);
+        let (place, _) = index.search(hash, |other| {
+            was_there |= outcomes[other as usize].digest == stored.digest;
+            None::<()>
+        });
+        index.fill(place, hash, at);
+        prefetch_bytes(outcomes.as_ptr().wrapping_add(outcomes.len()).wrapping_add(2), 1);
         outcomes.push(stored);
         bucket.until = bucket.until.max(until);
+        (bucket.saved + 1 == bucket.outcomes.len(), was_there)
     }
 
     /// Sizes the new bucket by the one before, so that it seldom has to grow.

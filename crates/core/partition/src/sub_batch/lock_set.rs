@@ -24,6 +24,7 @@ pub enum AddLocking {
 /// A [`Lock`] is encoded as 8 bytes of target, 1 of mode and 8 of the mode's number. If the mode has this
 /// bit, the number is 0 and is left out.
 const NO_NUMBER: u8 = 0x80;
+const REPLACE: u8 = 3;
 
 /// The locks of a sub-batch that is being written, apart from that of its request ID.
 pub(super) struct LockSet {
@@ -149,7 +150,7 @@ impl Lock {
             LockMode::Read => (0, 0),
             LockMode::Add(delta) => (1, delta),
             LockMode::Update => (2, 0),
-            LockMode::Replace => (3, 0),
+            LockMode::Replace => (REPLACE, 0),
             LockMode::Floor(floor) => (4, floor),
             LockMode::Ceiling(ceiling) => (5, ceiling),
             LockMode::HeldAdd(delta) => (6, delta),
@@ -167,7 +168,12 @@ impl Lock {
     #[inline(always)]
     pub(super) fn unpack(packed: &mut &[u8]) -> Option<Self> {
         let (&[target @ .., mode], mut rest) = packed.split_first_chunk::<9>()?;
-        let mut number = &[0; 8];
+        let (target, mut number) = (LockTarget(u64::from_le_bytes(target)), &[0; 8]);
+        // Nearly every lock is this, and its caller then needs no second look at the mode.
+        if mode == REPLACE | NO_NUMBER {
+            *packed = rest;
+            return Some(Self { target, mode: LockMode::Replace });
+        }
         if mode & NO_NUMBER == 0 {
             (number, rest) = rest.split_first_chunk()?;
         }
@@ -183,6 +189,6 @@ impl Lock {
             7 => LockMode::HeldRead,
             _ => LockMode::Replace,
         };
-        Some(Self { target: LockTarget(u64::from_le_bytes(target)), mode })
+        Some(Self { target, mode })
     }
 }

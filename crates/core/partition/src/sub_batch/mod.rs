@@ -295,13 +295,21 @@ impl<'a> SubBatchRef<'a> {
     /// All its locks, without duplicates. The request ID's comes first.
     #[inline(always)]
     pub(crate) fn locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
-        let (mut id, mut packed) = (self.id.map(StoredId::digest), self.locks);
+        self.id_lock().into_iter().chain(self.stored_locks())
+    }
+
+    #[inline(always)]
+    pub(crate) fn id_lock(&self) -> Option<Lock> {
+        Some(Lock::of_digest(self.id?.digest()))
+    }
+
+    /// All its locks but that of the request ID.
+    #[inline(always)]
+    pub(crate) fn stored_locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
+        let mut packed = self.locks;
         std::iter::from_fn(
             #[inline(always)]
-            move || match id.take() {
-                Some(digest) => Some(Lock::of_digest(digest)),
-                None => Lock::unpack(&mut packed),
-            },
+            move || Lock::unpack(&mut packed),
         )
     }
 

@@ -239,6 +239,15 @@ impl<'a> Op<'a> {
         )
     }
 
+    /// Its value and its TTL in milliseconds, if it is a put.
+    #[inline(always)]
+    pub fn put(self) -> Option<(&'a [u8], Option<u64>)> {
+        self.is(Kinds::PUT.union(Kinds::TTL_PUT)).then(
+            #[inline(always)]
+            || self.decode_put().expect(VALID),
+        )
+    }
+
     /// The log, the stream partition and the event of an [`OpKind::Event`] in this group.
     #[inline(always)]
     pub fn event(self, group: RaftGroupId) -> (EventLogId, StreamPartition, EventRef<'a>) {
@@ -292,15 +301,21 @@ impl<'a> Op<'a> {
     }
 
     #[inline(always)]
-    fn decode_change(self) -> Option<ChangeRef<'a>> {
+    fn decode_put(self) -> Option<(&'a [u8], Option<u64>)> {
         let mut body = Reader(self.body.get(self.detail() as usize..)?);
+        let ttl_ms = if self.is(Kinds::TTL_PUT) { Some(body.read()?) } else { None };
+        Some((body.0, ttl_ms))
+    }
+
+    #[inline(always)]
+    fn decode_change(self) -> Option<ChangeRef<'a>> {
+        let body = self.body.get(self.detail() as usize..)?;
         Some(match self.kind() {
-            OpKind::Put => ChangeRef::Put { value: body.0, ttl: None },
-            OpKind::TtlPut => {
-                let ttl = Some(Duration::from_millis(body.read()?));
-                ChangeRef::Put { value: body.0, ttl }
+            OpKind::Put | OpKind::TtlPut => {
+                let (value, ttl_ms) = self.decode_put()?;
+                ChangeRef::Put { value, ttl: ttl_ms.map(Duration::from_millis) }
             }
-            OpKind::Add => decode_add(body.0)?,
+            OpKind::Add => decode_add(body)?,
             _ => ChangeRef::Delete,
         })
     }

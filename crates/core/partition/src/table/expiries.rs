@@ -50,12 +50,23 @@ impl ExpiryEntry {
 }
 
 impl Expiries {
+    #[inline(always)]
     pub fn insert(&mut self, entry: ExpiryEntry) {
+        let run = &mut self.last.1;
+        if run.len() < RUN_MAX - 1 && run.last().is_some_and(|it| it.expiry() < entry.expiry()) {
+            run.push(entry);
+        } else {
+            self.insert_anywhere(entry);
+        }
+    }
+
+    #[inline(never)]
+    fn insert_anywhere(&mut self, entry: ExpiryEntry) {
         let expiry = entry.expiry();
         let Some((key, run)) = self.run_of(expiry) else {
             let (_, first) = self.runs.pop_first().unwrap_or_default();
             self.runs.insert(Expiry::default(), first);
-            return self.insert(entry);
+            return self.insert_anywhere(entry);
         };
         let at = run.iter().rposition(|it| it.expiry() < expiry).map_or(0, |before| before + 1);
         run.insert(at, entry);

@@ -37,7 +37,7 @@ use self::store::{RowStore, SlotId};
 use self::tombstones::Tombstones;
 use crate::DefragmentStep;
 use crate::checkpoint_segments::SegmentId;
-use crate::hash_index::{HashIndex, KeyHash};
+use crate::hash_index::{HashIndex, KeyHash, Place};
 use crate::prefetch::LOOKUPS_MAX;
 
 /// The rows of one table on all the partitions of one Raft group.
@@ -101,7 +101,7 @@ impl Table {
 
     #[inline(always)]
     pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
-        self.locate(self.index.hash_bytes(key), key).map(|(_, row, _)| row)
+        self.locate(self.index.hash_bytes(key), key).1.map(|(_, row, _)| row)
     }
 
     pub fn read(&self, key: &[u8]) -> Option<Row> {
@@ -131,7 +131,7 @@ impl Table {
 
     /// The key's row, and its share of [`Self::bytes`].
     pub fn get_with_size(&self, key: &[u8]) -> Option<(RowRef<'_>, usize)> {
-        self.locate(self.index.hash_bytes(key), key).map(|(_, row, size)| (row, size))
+        self.locate(self.index.hash_bytes(key), key).1.map(|(_, row, size)| (row, size))
     }
 
     /// Does up to about `steps_max` steps of building an ordered index of the keys with the prefix,
@@ -252,7 +252,7 @@ impl Table {
             let old = self.store.get(*slot_id);
             let (key, value) = (old.key.to_vec(), &old.value.to_vec());
             let row = RowRef { key: &key, version: *version, expires: Some(*expires), value };
-            (*slot_id, _) = self.store.replace(*slot_id, row);
+            (*slot_id, _) = self.store.put(Some(*slot_id), row);
             if let Some(order) = &mut self.order {
                 order.insert(&key);
             }
@@ -314,10 +314,10 @@ impl Table {
         self.tombstones.iter().chain(self.store.dirty_rows().map(TableDelta::Row))
     }
 
-    /// The slot of the key's row, the row and its size.
+    /// The key's place in the index, and the slot of its row, the row and its size.
     #[inline(always)]
-    fn locate(&self, hash: KeyHash, key: &[u8]) -> Option<(SlotId, RowRef<'_>, usize)> {
-        self.index.find_map(
+    fn locate(&self, hash: KeyHash, key: &[u8]) -> (Place, Option<(SlotId, RowRef<'_>, usize)>) {
+        self.index.search(
             hash,
             #[inline(always)]
             |slot_id| {
@@ -345,25 +345,19 @@ impl Table {
         if self.old_rows.is_some() {
             self.save_old_row(row.key);
         }
-        let (hash, mut size_before) = (self.index.hash_bytes(row.key), None);
-        let (slot_id, size) = match self.locate(hash, row.key) {
-            Some((old_id, old, old_size)) => {
-                if let Some(expiry) = old.expiry() {
-                    self.expiries.remove(expiry);
-                }
-                size_before = Some(old_size);
-                let (slot_id, size) = self.store.replace(old_id, row);
-                if slot_id != old_id {
-                    *self.index.find_mut(hash, |it| it == old_id).expect("it was found") = slot_id;
-                }
-                (slot_id, Some(size))
-            }
-            None => {
-                let (slot_id, size) = self.store.insert(row);
-                self.index.insert(hash, slot_id);
-                (slot_id, Some(size))
-            }
-        };
+        let hash = self.index.hash_bytes(row.key);
+        let (place, old) = self.locate(hash, row.key);
+        let (old_id, size_before) = old.map(|(slot_id, _, size)| (slot_id, size)).unzip();
+        if let Some(expiry) = old.and_then(|(_, old, _)| old.expiry()) {
+            self.expiries.remove(expiry);
+        }
+        let (slot_id, size) = self.store.put(old_id, row);
+        match old_id {
+            None => self.index.fill(place, hash, slot_id),
+            Some(old_id) if old_id != slot_id => *self.index.value_mut(place) = slot_id,
+            Some(_) => {}
+        }
+        let size = Some(size);
         if size != size_before || row.expires.is_some() {
             let rank = self.layout.rank_of_stored_key(row.key);
             self.sizes.note_change(rank, size_before, size);
@@ -378,7 +372,7 @@ impl Table {
     }
 
     /// Leaves a tombstone for a row that is about to go, if a checkpoint has its key.
-    #[inline]
+    #[inline(always)]
     fn leave_tombstone(&mut self, slot_id: SlotId) {
         if let Some(place) = self.store.place(slot_id) {
             self.tombstones.push(self.store.key(slot_id), place.is_key_in_base());
@@ -404,7 +398,7 @@ impl Table {
     }
 
     /// Removes a row that is not in the index of expiries.
-    #[inline]
+    #[inline(always)]
     fn remove_row(&mut self, (hash, slot_id): IndexEntry, rank: usize) {
         if let Some(old) = &mut self.old_rows {
             let row = self.store.get(slot_id);

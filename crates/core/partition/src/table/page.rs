@@ -8,7 +8,7 @@ use std::num::NonZeroU16;
 use bytes::Bytes;
 use kore_model::Row;
 
-use super::RowRef;
+use super::row::{RowRef, SizedRow};
 use crate::DefragmentStep;
 use crate::prefetch::prefetch_bytes;
 
@@ -124,7 +124,9 @@ impl Page {
     pub fn prefetch_free_slot(&self) {
         if let Slots::Small { slot_bytes, bytes } = &self.slots {
             let size = usize::from(*slot_bytes);
-            let slot = bytes.as_ptr().wrapping_add(self.used.trailing_ones() as usize * size);
+            let slot = bytes
+                .as_ptr()
+                .wrapping_add((self.used.trailing_ones() as usize).wrapping_mul(size));
             prefetch_bytes(slot, size.min(PREFETCHED_BYTES));
         }
     }
@@ -141,7 +143,7 @@ impl Page {
 
     /// Returns the size of the slot.
     #[inline(always)]
-    pub fn write(&mut self, slot: usize, row: RowRef) -> usize {
+    pub fn write(&mut self, slot: usize, row: &SizedRow) -> usize {
         self.used |= 1 << slot;
         let into = match &mut self.slots {
             Slots::Small { slot_bytes, bytes } => {
@@ -152,7 +154,7 @@ impl Page {
                 }
                 &mut bytes[start..][..size]
             }
-            Slots::Large(rows) => return write_large(grown_to(rows, slot), row),
+            Slots::Large(rows) => return write_large(rows, slot, *row),
         };
         row.pack(into);
         into.len()
@@ -162,7 +164,7 @@ impl Page {
     pub fn move_from(&mut self, slot: usize, other: &Self, from: usize) {
         match (&mut self.slots, &other.slots) {
             (Slots::Large(ours), Slots::Large(rows)) => *grown_to(ours, slot) = rows[from].clone(),
-            _ => _ = self.write(slot, RowRef::unpack(other.slot(from))),
+            _ => _ = self.write(slot, &RowRef::unpack(other.slot(from)).sized()),
         }
         self.used |= 1 << slot;
         self.dirty |= (other.dirty >> from & 1) << slot;
@@ -184,6 +186,7 @@ impl Page {
         }
     }
 
+    #[inline(always)]
     pub fn clear(&mut self, slot: usize) {
         if let Slots::Large(rows) = &mut self.slots {
             rows[slot] = Bytes::new();
@@ -206,11 +209,11 @@ fn add_slots(bytes: &mut Vec<u8>, slot_bytes: u16, slot: usize) {
 }
 
 #[inline(never)]
-fn write_large(slot: &mut Bytes, row: RowRef) -> usize {
-    let mut packed = vec![0; row.packed_len()];
+fn write_large(rows: &mut Vec<Bytes>, slot: usize, row: SizedRow) -> usize {
+    let mut packed = vec![0; row.len()];
     row.pack(&mut packed);
-    *slot = packed.into();
-    slot.len()
+    *grown_to(rows, slot) = packed.into();
+    row.len()
 }
 
 fn grown_to(rows: &mut Vec<Bytes>, slot: usize) -> &mut Bytes {

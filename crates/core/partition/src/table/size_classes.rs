@@ -75,13 +75,21 @@ impl SizeClass {
     #[inline]
     pub fn is_fragmented(&self) -> bool {
         let spare = (self.rows / ROWS_PER_FREE_SLOT).min(FREE_SLOTS_MAX);
-        self.free_slots > self.page_slots + spare
+        self.free_slots > self.page_slots.wrapping_add(spare)
     }
 
     #[cold]
     pub fn add_page(&mut self, slot_size: SlotSize, pages: &mut Slab<Page>) {
         self.partial_pages.push_back(pages.insert(Page::new(slot_size, self.rows == 0)) as u32);
         self.free_slots = self.page_slots;
+    }
+
+    #[cold]
+    pub fn remove_page(&mut self, number: usize, pages: &mut Slab<Page>) {
+        pages.remove(number);
+        let at = self.partial_pages.iter().position(|&other| other as usize == number);
+        self.partial_pages.remove(at.expect("an empty page has free slots"));
+        self.free_slots -= self.page_slots;
     }
 
     /// Takes the first free slot, and returns its page and its number there.

@@ -8,8 +8,8 @@
 
 use kore_model::Row;
 
-use super::RowRef;
 use super::page::{Page, SLOTS_MAX, SlotSize};
+use super::row::RowRef;
 use super::saved_places::{SavedPlace, SavedPlaces};
 use super::size_classes::SizeClasses;
 use crate::DefragmentStep;
@@ -35,8 +35,10 @@ pub(super) struct RowStore {
 }
 
 impl SlotId {
+    #[inline(always)]
     fn new(page: usize, slot: usize) -> Self {
-        Self((page * SLOTS_MAX as usize + slot).try_into().expect("a table fits in memory"))
+        assert!(page <= (u32::MAX / SLOTS_MAX) as usize, "a table fits in memory");
+        Self(page as u32 * SLOTS_MAX + slot as u32 % SLOTS_MAX)
     }
 
     fn split(self) -> (usize, usize) {
@@ -115,14 +117,29 @@ impl RowStore {
         self.pages.capacity()
     }
 
-    /// Returns the row's slot and its size.
+    /// Writes the row, in place of an `old` one with the same key. It moves if its size class changes.
+    /// Returns its slot and its size.
     #[inline(always)]
-    pub fn insert(&mut self, row: RowRef) -> (SlotId, usize) {
-        let (page, slot) = self.take_slot(SlotSize::of(row.packed_len()));
-        (SlotId::new(page, slot), self.write(page, slot, row))
+    pub fn put(&mut self, old: Option<SlotId>, row: RowRef) -> (SlotId, usize) {
+        let row = &row.sized();
+        let slot_size = SlotSize::of(row.len());
+        let (number, slot) = match old.map(SlotId::split) {
+            Some((page, slot)) if self.pages[page].slot_size() == slot_size => {
+                self.bytes -= self.pages[page].slot(slot).len();
+                (page, slot)
+            }
+            Some((page, slot)) => self.relocate(SlotId::new(page, slot), slot_size),
+            None => self.take_slot(slot_size),
+        };
+        let page = &mut self.pages[number];
+        self.dirty = self.dirty.wrapping_add((!page.dirty >> slot & 1) as usize);
+        page.dirty |= 1 << slot;
+        let size = page.write(slot, row);
+        self.bytes += size;
+        (SlotId::new(number, slot), size)
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn take_slot(&mut self, slot_size: SlotSize) -> (usize, usize) {
         let class = self.classes.get_or_add(slot_size);
         if class.free_slots == 0 {
@@ -136,32 +153,21 @@ impl RowStore {
         (page, slot)
     }
 
-    /// Overwrites the row that has the same key. The row moves if its size class changes.
-    #[inline(always)]
-    pub fn replace(&mut self, old: SlotId, row: RowRef) -> (SlotId, usize) {
-        let (page, slot) = old.split();
-        if self.pages[page].slot_size() == SlotSize::of(row.packed_len()) {
-            self.bytes -= self.pages[page].slot(slot).len();
-            return (old, self.write(page, slot, row));
-        }
-        let slot_id = self.relocate(old, row);
-        (slot_id, self.size(slot_id))
-    }
-
+    /// Frees a row's slot, and takes another for it.
     #[inline(never)]
-    fn relocate(&mut self, old: SlotId, row: RowRef) -> SlotId {
+    fn relocate(&mut self, old: SlotId, slot_size: SlotSize) -> (usize, usize) {
         let place = self.place(old);
         self.remove(old);
-        let (slot_id, _) = self.insert(row);
-        let (page, slot) = slot_id.split();
+        let (page, slot) = self.take_slot(slot_size);
         if let Some(place) = place {
             self.pages[page].saved |= 1 << slot;
             self.places.set(page, slot, place);
         }
-        slot_id
+        (page, slot)
     }
 
     /// Frees the slot, and returns its size. No other row moves until [`Self::compact`].
+    #[inline(always)]
     pub fn remove(&mut self, slot_id: SlotId) -> usize {
         let (number, slot) = slot_id.split();
         let page = &mut self.pages[number];
@@ -176,10 +182,7 @@ impl RowStore {
         page.clear(slot);
         (class.rows, class.free_slots) = (class.rows - 1, class.free_slots + 1);
         if page.used == 0 {
-            self.pages.remove(number);
-            let at = class.partial_pages.iter().position(|&other| other as usize == number);
-            class.partial_pages.remove(at.expect("an empty page has free slots"));
-            class.free_slots -= class.page_slots;
+            class.remove_page(number, &mut self.pages);
         }
         if class.rows == 0 {
             self.classes.remove(slot_size);
@@ -301,16 +304,6 @@ impl RowStore {
         let clean = set_bits(rows.map_or(0, |it| it.used & !it.dirty));
         let slots = clean.filter(move |&slot| self.places.get(page, slot).is_in(id));
         slots.map(move |slot| SlotId::new(page, slot))
-    }
-
-    #[inline(never)]
-    fn write(&mut self, page: usize, slot: usize, row: RowRef) -> usize {
-        let page = &mut self.pages[page];
-        self.dirty += (!page.dirty >> slot & 1) as usize;
-        page.dirty |= 1 << slot;
-        let size = page.write(slot, row);
-        self.bytes += size;
-        size
     }
 }
 
