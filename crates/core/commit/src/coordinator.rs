@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_model::{
-    Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term, Timestamp,
+    Instant, Layout, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term, Timestamp,
     UnknownOutcome,
 };
 use kore_partition::{
@@ -51,8 +51,10 @@ pub(crate) struct Coordinator<C> {
     /// The attempts of the batches that are backing off after a conflict, oldest batch first.
     backing_off: BTreeMap<Priority, Attempt>,
     bytes: usize,
-    /// What the batches of each of our own partitions count for. Their reads are left out.
-    shares: BTreeMap<PartitionId, RaftGroupShare>,
+    /// What the batches of each of our own partitions count for, by its rank. Their reads are left out.
+    shares: Vec<RaftGroupShare>,
+    group: RaftGroupId,
+    layout: Layout,
     /// The Raft groups whose votes have lately been overdue, and when that was last so.
     overdue_groups: BTreeMap<RaftGroupId, Instant>,
     resends: ResendPacer,
@@ -79,14 +81,16 @@ pub(crate) struct Submission<C> {
 }
 
 impl<C> Coordinator<C> {
-    pub fn new(term: Term) -> Self {
+    pub fn new(term: Term, group: RaftGroupId, layout: Layout) -> Self {
         Self {
             term,
             last_sequence: 0,
             batches: BatchRing::new(),
             backing_off: BTreeMap::new(),
             bytes: 0,
-            shares: BTreeMap::new(),
+            shares: vec![RaftGroupShare::default(); layout.partitions_per_group()],
+            group,
+            layout,
             overdue_groups: BTreeMap::new(),
             resends: ResendPacer::default(),
             sessions: BTreeMap::new(),
@@ -98,15 +102,16 @@ impl<C> Coordinator<C> {
         self.bytes
     }
 
-    /// The part of [`Self::bytes`] that has this partition as its home.
+    /// The part of [`Self::bytes`] that has this partition as its home, if that is our own.
     pub fn bytes_of(&self, partition: PartitionId) -> usize {
-        self.shares.get(&partition).map_or(0, |share| share.bytes)
+        let is_own = self.layout.group_of(partition) == self.group;
+        if is_own { self.shares[self.layout.rank(partition)].bytes } else { 0 }
     }
 
     /// Whether the partition has three times as much of the capacity as is free. It then gets no more, so
     /// that there is always room for the other partitions of its group.
     fn is_crowding(&self, partition: PartitionId) -> bool {
-        self.shares.get(&partition).is_some_and(|share| {
+        self.shares.get(self.layout.rank(partition)).is_some_and(|share| {
             share.batches > 3 * INFLIGHT_MAX.saturating_sub(self.batches.len())
                 || share.bytes > 3 * BYTES_MAX.saturating_sub(self.bytes)
         })
@@ -145,7 +150,7 @@ impl<C> Coordinator<C> {
             return self.join(copy, submission, cx);
         }
         let plan = &submission.plan;
-        let is_shared = cx.state.layout().partitions_per_group() > 1;
+        let is_shared = self.shares.len() > 1;
         if self.batches.len() >= INFLIGHT_MAX
             || self.bytes + plan.bytes > BYTES_MAX
             || is_shared && self.is_crowding(plan.home_partition)
@@ -160,7 +165,7 @@ impl<C> Coordinator<C> {
             return cx.host.refuse(submission.caller, late);
         }
         self.bytes += plan.bytes;
-        let share = self.shares.entry(plan.home_partition).or_default();
+        let share = &mut self.shares[self.layout.rank(plan.home_partition)];
         (share.batches, share.bytes) = (share.batches + 1, share.bytes + plan.bytes);
         self.start(submission, cx);
     }
@@ -571,7 +576,8 @@ impl<C> Coordinator<C> {
             self.backing_off.remove(&batch.priority);
         }
         self.bytes -= batch.plan.bytes + batch.read_bytes;
-        if let Some(share) = self.shares.get_mut(&batch.plan.home_partition) {
+        if !attempt.is_remote() {
+            let share = &mut self.shares[self.layout.rank(batch.plan.home_partition)];
             (share.batches, share.bytes) = (share.batches - 1, share.bytes - batch.plan.bytes);
         }
         reply_to_all(batch, response, cx);

@@ -26,6 +26,8 @@ pub enum CommandKind {
         is_plain: bool,
     },
     Forget,
+    /// A Resolve that publishes the next step of a transaction. It overtakes no command.
+    NextStep,
 }
 
 /// The same of a letter.

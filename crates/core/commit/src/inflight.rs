@@ -498,15 +498,16 @@ impl<C> InflightBatch<C> {
                 cx.host.send(away.group, Message::LookUp { attempt, id }, is_resend);
                 continue;
             }
-            let (changed, planned) = (self.changed_sub_batch(away), self.plan.sub_batch_ref(away));
-            if changed.is_some() || planned.as_bytes().len() > LETTER_PAYLOAD_MAX {
+            let (changed, planned) =
+                (self.changed_sub_batch(away), self.plan.sub_batch_bytes(away));
+            if changed.is_some() || planned.len() > LETTER_PAYLOAD_MAX {
                 let sub_batch = changed.unwrap_or_else(|| self.plan.sub_batch(away));
                 let prepare = Message::Prepare { attempt, priority, sub_batch };
                 cx.host.send(away.group, prepare, is_resend);
             } else {
                 let delivery = if is_resend { Delivery::Resent } else { Delivery::Awaited };
                 cx.host.post(away.group, delivery, &|out| {
-                    write_prepare(attempt, priority, &planned, out);
+                    write_prepare(attempt, priority, planned, away.begins_ttl, out);
                 });
             }
         }
@@ -572,9 +573,8 @@ impl<C> InflightBatch<C> {
         let none = PartResults::default();
         let results = self.tally.as_ref().map_or(&none, |tally| &tally.results);
         let changed = self.changed_sub_batch(&self.plan.own);
-        let own = changed
-            .as_ref()
-            .map_or(self.plan.sub_batch_ref(&self.plan.own).as_bytes(), SubBatch::bytes);
+        let own =
+            changed.as_ref().map_or(self.plan.sub_batch_bytes(&self.plan.own), SubBatch::bytes);
         let votes = self.abort_reason().map_or(Ok(results), Err);
         DecideCommand::write(self.attempt, &self.priority, own, &voters, votes, out);
     }

@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 
 use kore_model::{Instant, NodeId, PartitionId, RaftGroupId, Term, Timestamp};
-use kore_partition::{ApplyOutput, ApplyPosition, Attempt, Decision, RaftGroupState, Vote, rare};
+use kore_partition::{
+    ApplyOutput, ApplyPosition, Attempt, Decision, RaftGroupState, Unfinished, Vote, rare,
+};
 
 use crate::coordinator::{Coordinator, Submission};
 use crate::gate::DecideGate;
 use crate::letter::{self, Kind};
 use crate::participant::ParticipantRole;
 use crate::resolver::Resolver;
-use crate::{BatchPlan, HeldReads, Message, TxnContext, Watermark};
+use crate::{BatchPlan, CommandKind, HeldReads, Message, TimeCheck, TxnContext, Watermark};
 
 /// What a Raft group's leader does for the commit protocol during one term. `C` identifies a
 /// caller.
@@ -38,7 +40,7 @@ impl<C> TxnLeader<C> {
         }
         Self {
             term,
-            coordinator: Coordinator::new(term),
+            coordinator: Coordinator::new(term, cx.state.id(), cx.state.layout()),
             resolver,
             participant: ParticipantRole::new(term, cx),
             gate: DecideGate::new(term),
@@ -231,7 +233,10 @@ impl<C> TxnLeader<C> {
             ApplyOutput::Decided { attempt, result } => {
                 self.coordinator.on_decide_result(attempt, result, &mut self.resolver, cx);
             }
-            ApplyOutput::Unfinished(command) => cx.host.propose(*command),
+            ApplyOutput::Unfinished(Unfinished::Complete(command)) => cx.host.propose(*command),
+            ApplyOutput::Unfinished(resolve) => {
+                resolve.append_to(cx.host.log(CommandKind::NextStep, TimeCheck::default()))
+            }
             ApplyOutput::Published { .. }
             | ApplyOutput::PublishedBundle { .. }
             | ApplyOutput::RecordBatchEnded

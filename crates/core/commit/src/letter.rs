@@ -18,7 +18,7 @@ use kore_model::PartitionId;
 use kore_partition::codec::{Codec, Reader};
 use kore_partition::{
     ApplyPosition, Attempt, CommitTime, DecideCommand, DecideResult, Decision, PackedAttempt,
-    PlainWrites, PrepareCommand, Priority, ResolveCommand, SubBatch, SubBatchRef, Vote,
+    PlainWrites, PrepareCommand, Priority, ResolveCommand, SubBatch, Vote,
 };
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
@@ -141,7 +141,8 @@ impl Message {
     pub fn write(&self, out: &mut Vec<u8>) {
         match *self {
             Self::Prepare { attempt, priority, ref sub_batch } => {
-                write_prepare(attempt, priority, &sub_batch.open(), out);
+                let begins_ttl = sub_batch.open().begins_ttl();
+                write_prepare(attempt, priority, sub_batch.bytes(), begins_ttl, out);
             }
             Self::Vote { attempt, vote: Vote::Yes { position, ref results }, watermark } => {
                 match results.as_plain(position) {
@@ -231,19 +232,19 @@ impl DecideHead {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn write_prepare(
     attempt: Attempt,
     priority: Priority,
-    sub_batch: &SubBatchRef,
+    sub_batch: &[u8],
+    begins_ttl: bool,
     out: &mut Vec<u8>,
 ) {
-    let (begins_ttl, sub_batch) = (sub_batch.begins_ttl(), sub_batch.as_bytes());
     out.push(Kind::Prepare as u8);
     PrepareCommand { attempt, priority, is_checked: false, begins_ttl, sub_batch }.write(out);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn write_resolve(
     attempt: Attempt,
     position: Option<ApplyPosition>,

@@ -124,7 +124,7 @@ impl Catalog {
             FORGETTING => Some(FORGETTING_ID),
             _ => None,
         };
-        let found = self.tables.get(name).copied().or_else(built_in);
+        let found = self.tables.get(name.as_str()).copied().or_else(built_in);
         found.ok_or_else(|| Invalid::UnknownTable(name.clone()))
     }
 
@@ -133,7 +133,7 @@ impl Catalog {
     }
 
     pub fn stream(&self, name: &Name) -> Result<&StreamInfo, Invalid> {
-        self.streams.get(name).ok_or_else(|| Invalid::UnknownStream(name.clone()))
+        self.streams.get(name.as_str()).ok_or_else(|| Invalid::UnknownStream(name.clone()))
     }
 
     /// Every table and stream, with its name.

@@ -95,7 +95,7 @@ pub fn check_name(name: &str) -> Result<(), Invalid> {
 }
 
 /// Checks a key, and returns its size.
-#[inline]
+#[inline(always)]
 pub fn check_key(key: &Key) -> Result<usize, Invalid> {
     check_name_size(&key.table)?;
     if key.bytes.is_empty() {

@@ -101,7 +101,8 @@ pub struct Priority {
 pub struct ApplyPosition(pub u64);
 
 /// One command in a Raft group's log, in its owned form. A Prepare, a Decide, a Resolve or a Forget is
-/// logged as a [`crate::BatchCommand`], and only earlier releases logged it in this layout.
+/// logged as a [`crate::BatchCommand`]. Their variants here are the layouts of earlier releases: no node makes one,
+/// and only `legacy_command` looks into one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RaftGroupCommand {
     /// At a participant: lock the sub-batch, evaluate it and vote.

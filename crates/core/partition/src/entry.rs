@@ -366,6 +366,12 @@ impl RaftGroupState {
 impl Observer<'_> {
     #[inline(never)]
     fn show_outputs(&mut self, state: &RaftGroupState) {
+        // Most commands have one, and a drain costs more than to move that.
+        if self.outputs.len() == 1
+            && let Some(only) = self.outputs.pop()
+        {
+            return (self.observe)(only, state);
+        }
         self.outputs.drain(..).for_each(|output| (self.observe)(output, state));
     }
 }

@@ -195,7 +195,7 @@ reads! {
 }
 
 impl PrepareCommand<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn write(&self, out: &mut Vec<u8>) {
         let flags = flag(IS_CHECKED, self.is_checked) | flag(BEGINS_TTL, self.begins_ttl);
         write_opening(PREPARE, flags, self.attempt, &self.priority, self.sub_batch, out);
@@ -223,7 +223,7 @@ impl DecideCommand<'_> {
         let has_tail = !votes.is_ok_and(PartResults::is_empty);
         write_opening(DECIDE, flag(HAS_TAIL, has_tail), attempt, priority, sub_batch, out);
         put(U16::new(voters.len().try_into().expect("home is no voter")), out);
-        voters.iter().for_each(|&voter| put(voter, out));
+        out.extend_from_slice(voters.as_bytes());
         if has_tail {
             write_tail(&votes, out);
         }
@@ -243,7 +243,7 @@ impl DecideCommand<'_> {
 }
 
 impl ResolveCommand<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn write(
         attempt: Attempt,
         position: Option<ApplyPosition>,

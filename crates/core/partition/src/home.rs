@@ -17,7 +17,7 @@ use crate::sub_batch::SubBatchRef;
 use crate::txn_record::Phase;
 use crate::{
     ApplyOutput, Attempt, DecideCommand, DecideResult, Duplicate, PackedReceipt, PartResults,
-    Participants, RaftGroupCommand, RaftGroupState, TxnRecord, Vote, Voter,
+    Participants, RaftGroupCommand, RaftGroupState, TxnRecord, Unfinished, Vote, Voter,
 };
 
 impl RaftGroupState {
@@ -223,7 +223,7 @@ impl RaftGroupState {
         let intent = &self.intents[id].clone();
         if !self.apply_intent(intent, &intent.sub_batch.open(), out) {
             let again = RaftGroupCommand::Complete { attempt, offsets };
-            out.push(ApplyOutput::Unfinished(again.into()));
+            out.push(ApplyOutput::Unfinished(Unfinished::Complete(again.into())));
             return None;
         }
         let (record, results) = (self.records.get_mut(attempt)?, &mut self.spares.results);

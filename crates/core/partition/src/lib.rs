@@ -80,7 +80,7 @@ pub use flat::{
 pub use kore_model::Collection;
 pub use kore_time::{TimeBasis, TimeBounds};
 pub use local_read::{LocalRead, ReadTime};
-pub use output::{Ack, ApplyOutput, DecideResult, Vote};
+pub use output::{Ack, ApplyOutput, DecideResult, Unfinished, Vote};
 pub use packed_receipt::PackedReceipt;
 pub use part::{BatchPart, ChangeRef, EventRef, ExpectRef, KeyRef, RowKey};
 pub use partition::{RaftGroupState, RaftGroupStats};
@@ -103,7 +103,7 @@ fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("memory has no limit");
 }
 
-/// Like [`bytes::Bytes::slice_ref`], in half the instructions.
+/// Like [`bytes::Bytes::slice_ref`], with fewer checks.
 #[inline(always)]
 fn slice_of(buffer: &bytes::Bytes, part: &[u8]) -> bytes::Bytes {
     let start = part.as_ptr().addr().wrapping_sub(buffer.as_ptr().addr());

@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::receipt_parts::ReceiptParts;
 use crate::time::BasisDigest;
-use crate::{ApplyPosition, Attempt, Duplicate, PartResults, RaftGroupCommand, SnapshotCommand};
+use crate::{
+    ApplyPosition, Attempt, Decision, Duplicate, PartResults, RaftGroupCommand, ResolveCommand,
+    SnapshotCommand,
+};
 
 /// The outputs of one command.
 pub(crate) type Outputs = Vec<ApplyOutput>;
@@ -63,7 +66,7 @@ pub enum ApplyOutput {
     /// megabytes of staged rows, and a reader must be able to fetch any record batch whole.
     RecordBatchEnded,
     /// This Resolve or Complete published only some of a transaction, and is to be proposed again.
-    Unfinished(Box<RaftGroupCommand>),
+    Unfinished(Unfinished),
     /// A dropped stream was freed, and its events are to be deleted.
     Unpublished { log: EventLogId },
     /// The event store is to be told of a new object of the tier, or of new sizes.
@@ -82,6 +85,26 @@ pub enum ApplyOutput {
     SweepCutShort,
     /// A command about table snapshots was applied. Every replica acts on it.
     Snapshot(Box<SnapshotCommand>),
+}
+
+/// The command that publishes the next step of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Unfinished {
+    /// A Resolve with [`Decision::AssignOffsets`], for the intent at this position.
+    Resolve(Attempt, Option<ApplyPosition>),
+    Complete(Box<RaftGroupCommand>),
+}
+
+impl Unfinished {
+    /// Appends the command as an entry holds it.
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        match *self {
+            Self::Resolve(attempt, position) => {
+                ResolveCommand::write(attempt, position, &Decision::AssignOffsets, None, out)
+            }
+            Self::Complete(ref command) => command.append_to(out),
+        }
+    }
 }
 
 /// A participant's answer to a Prepare.

@@ -11,7 +11,7 @@ use crate::output::Outputs;
 use crate::sub_batch::SubBatchRef;
 use crate::{
     Ack, ApplyOutput, ApplyPosition, Attempt, Decision, PartResults, PrepareCommand,
-    RaftGroupCommand, RaftGroupState, ResolveCommand, SubBatch, Vote, rare,
+    RaftGroupState, ResolveCommand, SubBatch, Unfinished, Vote, rare,
 };
 
 /// What has become of a Prepare.
@@ -272,10 +272,10 @@ impl RaftGroupState {
         self.intents.get_mut(id).ttl_start = intent.ttl_start;
         let sub_batch = &intent.sub_batch.open();
         if !self.apply_intent(intent, sub_batch, out) {
-            let (attempt, position, decision) =
-                (resolve.attempt, resolve.position, Decision::AssignOffsets);
-            let again = RaftGroupCommand::Resolve { attempt, position, decision };
-            out.push(ApplyOutput::Unfinished(again.into()));
+            out.push(ApplyOutput::Unfinished(Unfinished::Resolve(
+                resolve.attempt,
+                resolve.position,
+            )));
             return None;
         }
         let offsets = self.spares.results.take();

@@ -390,7 +390,10 @@ impl RaftGroupState {
         self.note_start();
         let time = self.highest_time();
         self.event_aging.on_event(time);
-        let next = self.next_offsets.entry(log).or_default();
+        let next = match self.next_offsets.get_mut(&log) {
+            Some(next) => next,
+            None => self.next_offsets.entry(log).or_default(),
+        };
         (std::mem::replace(next, Offset(next.0 + count)), time)
     }
 

@@ -4,7 +4,7 @@
 //! conditions on rows, so that [`RaftGroupState::evaluate`] seldom has to look those up again.
 
 use crate::RaftGroupState;
-use crate::sub_batch::{Kinds, SubBatchRef};
+use crate::sub_batch::{Kinds, Op, SubBatchRef};
 
 /// The operations that depend on the current state of their rows, beside a write with a condition.
 const OBSERVERS: Kinds = (Kinds::EXPECT.union(Kinds::READ).union(Kinds::ADD))
@@ -37,7 +37,10 @@ impl Precheck {
 impl RaftGroupState {
     /// Whether a Prepare of the sub-batch needs an entry whose time a quorum has checked.
     pub fn needs_checked_time(&self, sub_batch: &SubBatchRef) -> bool {
-        self.precheck(sub_batch).depends_on_time(sub_batch)
+        let has_ttl =
+            |op: Op| observes(op) && self.row(op.key()).is_some_and(|it| it.expires.is_some());
+        let meets_ttl = sub_batch.kinds().intersects(OBSERVERS) && sub_batch.ops().any(has_ttl);
+        Precheck { meets_ttl, ..Precheck::default() }.depends_on_time(sub_batch)
     }
 
     #[inline(always)]
@@ -59,7 +62,7 @@ impl RaftGroupState {
                 let bit = 1 << op.number().min(u8::BITS);
                 writes |= if bit > writes { bit } else { u32::MAX };
             }
-            if op.has_condition() || op.is(OBSERVERS) {
+            if observes(op) {
                 let key = op.key();
                 let row = self.tables.get(&key.table).and_then(
                     #[inline(always)]
@@ -71,4 +74,9 @@ impl RaftGroupState {
         }
         Precheck { plain_writes: writes.try_into().ok(), ..found }
     }
+}
+
+#[inline(always)]
+fn observes(op: Op) -> bool {
+    op.has_condition() || op.is(OBSERVERS)
 }

@@ -70,8 +70,15 @@ impl Records {
         let is_kept = |(sequence, _): &(u64, _)| *sequence < first.sequence;
         let start =
             if records.front().is_some_and(is_kept) { records.partition_point(is_kept) } else { 0 };
-        let count = records.range(start..).take_while(|(sequence, _)| *sequence < below).count();
-        records.drain(start..start + count);
+        let is_due = |(sequence, _): &(u64, _)| *sequence < below;
+        if start == 0 {
+            while records.front().is_some_and(is_due) {
+                records.pop_front();
+            }
+        } else {
+            let count = records.range(start..).take_while(|it| is_due(it)).count();
+            records.drain(start..start + count);
+        }
         if 16 * records.len() + SPARE_RECORDS < records.capacity() {
             records.shrink_to(2 * records.len());
         }

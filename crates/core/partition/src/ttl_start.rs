@@ -23,11 +23,17 @@ use crate::{Attempt, BatchPart, ChangeRef, Kinds, RaftGroupState, ResolveCommand
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommitTime(pub(crate) Timestamp);
 
+/// Whether the TTLs of the table's rows count from their commits.
+#[inline]
+pub(crate) fn counts_from_commit(table: kore_model::TableId) -> bool {
+    !is_of_producers(table)
+}
+
 impl crate::SubBatchRef<'_> {
     /// Whether it puts a row whose TTL counts from the commit.
     #[inline]
     pub fn begins_ttl(&self) -> bool {
-        let begins = |op: crate::Op| op.is(Kinds::TTL_PUT) && !is_of_producers(op.key().table);
+        let begins = |op: crate::Op| op.is(Kinds::TTL_PUT) && counts_from_commit(op.key().table);
         self.kinds().contains(Kinds::TTL_PUT) && self.ops().any(begins)
     }
 }

@@ -67,6 +67,8 @@ pub(crate) struct SubBatchMeta {
     at: Range<u32>,
     pub has_id: bool,
     pub has_events: bool,
+    /// Whether it puts a row with a TTL that counts from the commit.
+    pub begins_ttl: bool,
     /// Whether it would add a row, an event or a stored outcome that counts against the limits.
     pub adds: bool,
 }
@@ -258,7 +260,7 @@ impl BatchPlan {
     /// Whether this participant's sub-batch puts a row with a TTL that counts from the commit.
     #[inline]
     pub(crate) fn begins_ttl_at(&self, group: RaftGroupId) -> bool {
-        self.away.iter().any(|it| it.group == group && self.sub_batch_ref(it).begins_ttl())
+        self.away.iter().any(|it| it.group == group && it.begins_ttl)
     }
 
     /// A dropped stream of which this batch of a group's coordinator reads or sets a committed offset.
@@ -314,8 +316,13 @@ impl BatchPlan {
     /// Like [`Self::sub_batch`], without a count of references.
     #[inline]
     pub(crate) fn sub_batch_ref(&self, meta: &SubBatchMeta) -> SubBatchRef<'_> {
-        let bytes = &self.sub_batches[meta.at.start as usize..meta.at.end as usize];
-        SubBatchRef::open(bytes, &self.sub_batches).expect("it was written here")
+        SubBatchRef::open(self.sub_batch_bytes(meta), &self.sub_batches)
+            .expect("it was written here")
+    }
+
+    #[inline]
+    pub(crate) fn sub_batch_bytes(&self, meta: &SubBatchMeta) -> &[u8] {
+        &self.sub_batches[meta.at.start as usize..meta.at.end as usize]
     }
 
     pub(crate) fn sub_batch(&self, meta: &SubBatchMeta) -> SubBatch {

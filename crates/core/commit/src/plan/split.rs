@@ -92,7 +92,8 @@ impl Split {
             }
             let (has_events, at) = (writer.kinds().intersects(Kinds::EVENTS), writer.finish());
             let at = at.start as u32..at.end as u32;
-            let meta = SubBatchMeta { group, at, has_id, has_events, adds };
+            let begins_ttl = writer.begins_ttl();
+            let meta = SubBatchMeta { group, at, has_id, has_events, begins_ttl, adds };
             if group == home {
                 own = Some(meta);
             } else {

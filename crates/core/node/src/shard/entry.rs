@@ -57,7 +57,7 @@ impl From<CommandKind> for EntryNeeds {
     fn from(kind: CommandKind) -> Self {
         let (dates_a_batch, can_wait) = match kind {
             CommandKind::Prepare => (false, false),
-            CommandKind::Decide(_) => (true, false),
+            CommandKind::Decide(_) | CommandKind::NextStep => (true, false),
             CommandKind::Resolve { is_plain, .. } => (true, is_plain),
             CommandKind::Forget => (false, true),
         };
@@ -91,7 +91,7 @@ impl PendingEntries {
     /// The same for a rare command.
     pub fn push(&mut self, command: &RaftGroupCommand, round: u64, confirmed: u64, now: Instant) {
         let needs = EntryNeeds {
-            dates_a_batch: matches!(command, RaftGroupCommand::Resolve { .. }),
+            dates_a_batch: false,
             can_wait: matches!(command, RaftGroupCommand::Confirm(_) | RaftGroupCommand::Sweep),
         };
         command.append_to(self.open(needs, round, confirmed, now));
@@ -196,6 +196,7 @@ pub(crate) fn apply(
 
 /// Merges a Raft group's consecutive events of one stream into one effect, but not into the first
 /// `earlier` effects, which are closed. Returns an output of any other kind.
+#[inline(always)]
 fn publish(
     output: ApplyOutput,
     state: &RaftGroupState,

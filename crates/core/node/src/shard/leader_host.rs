@@ -137,7 +137,9 @@ impl TxnHost<Requester> for LeaderHost<'_, '_> {
             CommandKind::Resolve { applies: Some(position), .. } => {
                 check = time.round_for_resolve(position)
             }
-            CommandKind::Forget => check = time.round_for_others(rounds, now),
+            CommandKind::Forget | CommandKind::NextStep => {
+                check = time.round_for_others(rounds, now)
+            }
             _ => {}
         }
         time.note_awaited(check);

@@ -11,8 +11,8 @@ use kore_time::Leap;
 
 use super::RegroupError;
 use crate::{
-    Ack, ApplyOutput, Attempt, BatchPart, Decision, EntryBuilder, PartResults, RaftGroupCommand,
-    RaftGroupState,
+    Ack, ApplyOutput, ApplyPosition, Attempt, BatchPart, CommitTime, Decision, EntryBuilder,
+    ForgetCommand, PartResults, RaftGroupCommand, RaftGroupState, ResolveCommand, TimeBounds,
 };
 
 /// A state without the rows and the request IDs that settling does not need. Those of all the
@@ -67,8 +67,7 @@ fn abort_undecided(all: &mut [InFlight], group: usize) {
     for (attempt, position) in Vec::from_iter(all[group].state.unresolved_intents(last)) {
         let record = of(all, attempt.home).state.record(attempt);
         if record.is_none_or(|it| it.decision(id, position) == Decision::Abort) {
-            let (position, decision) = (Some(position), Decision::Abort);
-            all[group].run(RaftGroupCommand::Resolve { attempt, position, decision });
+            all[group].resolve(attempt, position, &Decision::Abort, None);
         }
     }
 }
@@ -78,18 +77,14 @@ fn finish_decided(all: &mut [InFlight], attempt: Attempt) {
         let mut offsets = PartResults::default();
         for voter in &record.participants {
             let decision = record.decision(voter.group, voter.position);
-            let position = Some(voter.position);
-            let resolve = match record.committed {
-                Some(committed) => {
-                    RaftGroupCommand::TtlResolve { attempt, position, decision, committed }
-                }
-                None => RaftGroupCommand::Resolve { attempt, position, decision },
-            };
-            offsets.merge(&of(all, voter.group).run(resolve));
+            let group = of(all, voter.group);
+            offsets.merge(&group.resolve(attempt, voter.position, &decision, record.committed));
         }
-        of(all, attempt.home).run(match record.is_awaiting_offsets() {
-            true => RaftGroupCommand::Complete { attempt, offsets },
-            false => RaftGroupCommand::Forget(vec![attempt]),
+        let home = of(all, attempt.home);
+        let time = home.state.time_bounds();
+        home.run(time, |out| match record.is_awaiting_offsets() {
+            true => RaftGroupCommand::Complete { attempt, offsets }.append_to(out),
+            false => ForgetCommand::only(attempt).write(out),
         });
     }
 }
@@ -103,7 +98,7 @@ fn align_time(all: &mut [InFlight]) -> Result<(), RegroupError> {
     let are_alike = times.iter().all(|it| it.0.has_leaps_of(&times[0].0));
     if !are_alike || all.iter().any(|it| it.state.starts().is_some()) {
         for (group, leap) in all.iter_mut().zip(leaps) {
-            group.run(RaftGroupCommand::Leap(leap.into()));
+            group.run(leap.time, |out| RaftGroupCommand::Leap(leap.into()).append_to(out));
         }
     }
     Ok(())
@@ -114,17 +109,28 @@ fn of(all: &mut [InFlight], group: RaftGroupId) -> &mut InFlight {
 }
 
 impl InFlight {
-    /// Applies the command as often as it asks to be. Returns the offsets that it assigned.
-    fn run(&mut self, command: RaftGroupCommand) -> PartResults {
-        let (mut next, mut assigned) = (Some(command), PartResults::default());
-        while let Some(command) = next.take() {
-            let time = match &command {
-                RaftGroupCommand::Leap(leap) => leap.time,
-                _ => self.state.time_bounds(),
-            };
-            let entry = Bytes::from(EntryBuilder::new(&command).finish(time));
+    fn resolve(
+        &mut self,
+        attempt: Attempt,
+        position: ApplyPosition,
+        decision: &Decision,
+        committed: Option<CommitTime>,
+    ) -> PartResults {
+        self.run(self.state.time_bounds(), |out| {
+            ResolveCommand::write(attempt, Some(position), decision, committed, out)
+        })
+    }
+
+    /// Applies the command that `write` appends, as often as it asks to be. Returns the offsets that it assigned.
+    fn run(&mut self, time: TimeBounds, write: impl FnOnce(&mut Vec<u8>)) -> PartResults {
+        let (mut next, mut assigned) = (None, PartResults::default());
+        write(next.insert(EntryBuilder::empty(0)).commands());
+        while let Some(builder) = next.take() {
+            let entry = Bytes::from(builder.finish(time));
             let applied = self.state.apply(self.state.term(), &entry, |output, _| match output {
-                ApplyOutput::Unfinished(again) => next = Some(*again),
+                ApplyOutput::Unfinished(again) => {
+                    again.append_to(next.insert(EntryBuilder::empty(0)).commands())
+                }
                 ApplyOutput::Resolved { ack: Some(Ack::OffsetsAssigned(it)), .. } => assigned = it,
                 _ => {}
             });

@@ -11,6 +11,7 @@ use super::{AddLocking, Head, Kinds, OpKind, SubBatchHeader};
 use crate::codec::Codec;
 use crate::locks::Lock;
 use crate::part::{EventExtras, EventRef};
+use crate::ttl_start::counts_from_commit;
 use crate::{BatchPart, ChangeRef, ExpectRef, KeyRef};
 
 /// The longest value under a [`ShortHead`]. It leaves the body room for a condition and a few numbers.
@@ -24,6 +25,7 @@ pub struct SubBatchWriter<'a> {
     start: usize,
     flags: u16,
     kinds: Kinds,
+    begins_ttl: bool,
     locks: LockSet,
     last: LastOp,
 }
@@ -51,7 +53,15 @@ impl<'a> SubBatchWriter<'a> {
             id.store(out);
         }
         let locks = LockSet::new(header.id.as_ref(), adds);
-        Self { out, start, flags, kinds: Kinds::empty(), locks, last: LastOp::default() }
+        Self {
+            out,
+            start,
+            flags,
+            kinds: Kinds::empty(),
+            begins_ttl: false,
+            locks,
+            last: LastOp::default(),
+        }
     }
 
     /// Appends a part, with its number among the batch's parts of that kind.
@@ -81,6 +91,11 @@ impl<'a> SubBatchWriter<'a> {
     /// The kinds of operation that it has so far.
     pub fn kinds(&self) -> Kinds {
         self.kinds
+    }
+
+    /// What [`super::SubBatchRef::begins_ttl`] would say of it so far.
+    pub fn begins_ttl(&self) -> bool {
+        self.begins_ttl
     }
 
     /// Appends the locks that its parts need, and returns its range in the buffer.
@@ -181,6 +196,7 @@ impl<'a> SubBatchWriter<'a> {
         let (variant, add) = match change {
             ChangeRef::Put { value, ttl } => {
                 if let Some(ttl) = ttl {
+                    self.begins_ttl |= counts_from_commit(key.table);
                     u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX).write(self.out);
                 }
                 self.out.extend_from_slice(value);
