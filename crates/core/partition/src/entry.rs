@@ -145,7 +145,7 @@ impl RaftGroupState {
         let outputs = take(&mut self.spares.outputs);
         let observer = &mut Observer { role, observe, outputs, sequels: Outputs::new() };
         self.apply_commands(rest, entry, observer)?;
-        self.spares.keep_outputs(take(&mut observer.outputs));
+        self.spares.end_entry(take(&mut observer.outputs));
         self.intents.shrink();
         // This is the cheap case of the invariant. A checkpoint checks every lock.
         assert!(!self.intents.has_locks() || self.intents.len() > 0, "every lock has an intent");

@@ -169,6 +169,7 @@ impl<T: Copy> HashIndex<T> {
         let (slot, found) = part.search(hash, |it| is_match(it).then_some(it));
         let value = found?;
         part.remove(slot);
+        part.shrink();
         self.len -= 1;
         Some(value)
     }
@@ -205,6 +206,12 @@ impl<T: Copy> ProbeTable<T> {
     #[inline]
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// How many entries would half fill it.
+    #[inline]
+    pub fn capacity(&self) -> usize {
+        self.slots.len() / 2
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (KeyHash, T)> {
@@ -286,6 +293,10 @@ impl<T: Copy> ProbeTable<T> {
         }
         self.slots[hole] = None;
         self.len -= 1;
+    }
+
+    #[inline(always)]
+    fn shrink(&mut self) {
         // The margin keeps a small index from shrinking and growing with every round of batches.
         if self.len.wrapping_mul(8).wrapping_add(1024) < self.slots.len() {
             self.resize();

@@ -68,12 +68,13 @@ impl Intent {
         resolve.position.is_none_or(|position| position == self.position)
     }
 
-    /// Drops it. For one with plain results, that takes a third of the instructions that the derived code does.
+    /// Drops the rest. For one with plain results, that takes a third of the instructions that the derived code does.
     #[inline(always)]
-    pub fn discard(self) {
-        if let Self { state: IntentState::Voted(Vote::Yes { results, .. }), .. } = self {
+    pub fn into_sub_batch(self) -> SubBatch {
+        if let IntentState::Voted(Vote::Yes { results, .. }) = self.state {
             results.discard();
         }
+        self.sub_batch
     }
 
     /// Its vote, if it has cast one and is not yet applied.

@@ -103,6 +103,11 @@ impl Intents {
         Some(id)
     }
 
+    #[inline(always)]
+    pub fn prefetch_lock(&self, target: LockTarget) {
+        self.locks.prefetch(target);
+    }
+
     /// The intents in the order of their positions.
     pub fn iter(&self) -> impl Iterator<Item = (Attempt, &Intent)> {
         self.ids().map(|id| (self.attempt(id), &self[id]))
@@ -228,7 +233,7 @@ impl Intents {
     /// Gives back the memory that a burst took. This may give the intents other slots.
     #[inline]
     pub fn shrink(&mut self) {
-        let has_few_locks = 16 * (self.locks.len() + SPARE_SLOTS) < self.locks.queue_capacity();
+        let has_few_locks = 16 * (self.locks.len() + SPARE_SLOTS) < self.locks.capacity();
         if has_few_locks || 16 * self.len() + SPARE_SLOTS < self.slots.capacity() {
             *self = self.compacted();
         }
@@ -443,7 +448,7 @@ mod tests {
                 prop_assert!(ring.iter().map(|it| it.0.sequence).eq(all.iter().copied()));
                 all.sort_by_key(|&it| lock(it).target);
                 prop_assert!(ring.lock_entries().map(|it| it.1.sequence).eq(all));
-                prop_assert_eq!(ring.queued, positions.len());
+                prop_assert_eq!(ring.totals.queued, positions.len());
             }
         }
     }

@@ -168,10 +168,15 @@ impl Locks {
         self.targets.len()
     }
 
-    /// How many queues it has memory for.
+    /// About how many it has memory for.
     #[inline]
-    pub fn queue_capacity(&self) -> usize {
-        self.queues.capacity()
+    pub fn capacity(&self) -> usize {
+        self.targets.capacity().max(self.queues.capacity())
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, target: LockTarget) {
+        self.targets.prefetch(self.hash(target));
     }
 
     #[inline(always)]

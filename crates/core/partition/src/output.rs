@@ -12,7 +12,7 @@ use crate::receipt_parts::ReceiptParts;
 use crate::time::BasisDigest;
 use crate::{
     ApplyPosition, Attempt, Decision, Duplicate, PartResults, RaftGroupCommand, ResolveCommand,
-    SnapshotCommand,
+    SnapshotCommand, SubBatch,
 };
 
 /// The outputs of one command.
@@ -25,14 +25,22 @@ pub(crate) struct Spares {
     pub outputs: Outputs,
     pub results: ReceiptParts,
     pub basis: BasisDigest,
+    /// The sub-batches that the entry has applied. To drop one is an atomic operation, which waits until the
+    /// rows before it are in the cache. So they are dropped together, and those waits overlap.
+    pub resolved: Vec<SubBatch>,
 }
 
 impl Spares {
     /// A larger buffer is freed.
     const ITEMS_MAX: usize = 8;
 
+    /// The room for sub-batches that is kept between entries.
+    const RESOLVED_MAX: usize = 64;
+
     #[inline]
-    pub fn keep_outputs(&mut self, outputs: Outputs) {
+    pub fn end_entry(&mut self, outputs: Outputs) {
+        self.resolved.clear();
+        self.resolved.shrink_to(Self::RESOLVED_MAX);
         if outputs.capacity() <= Self::ITEMS_MAX {
             self.outputs = outputs;
         }

@@ -165,7 +165,7 @@ impl RaftGroupState {
             self.note_start();
             self.request_ids.remember(id, receipt.outcome_bytes(), self.time_bounds);
         }
-        intent.discard();
+        self.spares.resolved.push(intent.into_sub_batch());
         Some(Ack::Resolved)
     }
 

@@ -39,12 +39,14 @@ impl RaftGroupState {
                 BatchCommand::Forget(_) => continue,
             };
             if let Some(sub_batch) = &SubBatchRef::open(sub_batch, buffer) {
-                self.prefetch_indexes(sub_batch, &mut rows);
+                self.prefetch_indexes(sub_batch, |row| rows.try_push(row).is_ok());
             }
         }
-        // A Resolve's rows and their places in the index were fetched for its Prepare.
-        intents.iter().for_each(|&id| self.intents[id].sub_batch.prefetch());
+        let sub_batches = intents.iter().map(|&id| &self.intents[id].sub_batch);
+        sub_batches.clone().for_each(|sub_batch| sub_batch.prefetch());
         Table::prefetch_rows(rows.iter().copied());
+        // A Resolve's rows were fetched for its Prepare, and to fetch them again gained no time.
+        sub_batches.for_each(|it| self.prefetch_indexes(&it.open(), |_| true));
         commands.len()
     }
 
@@ -55,21 +57,27 @@ impl RaftGroupState {
         Table::prefetch_rows(rows.iter().copied());
     }
 
-    /// Adds each row's table and hash to `rows`, as far as that has room.
+    /// Gives `keep` each row's table and hash, until that has no room.
     #[inline(always)]
-    fn prefetch_indexes<'a>(&'a self, sub_batch: &SubBatchRef, rows: &mut Rows<'a>) {
+    fn prefetch_indexes<'a>(
+        &'a self,
+        sub_batch: &SubBatchRef,
+        mut keep: impl FnMut((&'a Table, KeyHash)) -> bool,
+    ) {
+        // Most sub-batches have one. A larger one soon has the whole table in the cache.
+        if let Some(target) = sub_batch.first_lock_target() {
+            self.intents.prefetch_lock(target);
+        }
         if let Some((digest, is_generated)) = sub_batch.id_digest() {
             self.request_ids.prefetch(digest, is_generated);
         }
         if sub_batch.kinds() == Kinds::EVENT {
             return;
         }
-        for op in sub_batch.ops() {
-            if !op.is_on_row() || rows.is_full() {
+        for op in sub_batch.ops().take(LOOKUPS_MAX) {
+            if !op.is_on_row() || !self.prefetch_row_index(op.key()).is_some_and(&mut keep) {
                 break;
             }
-            let Some(row) = self.prefetch_row_index(op.key()) else { break };
-            rows.push(row);
         }
     }
 

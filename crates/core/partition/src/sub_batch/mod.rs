@@ -37,7 +37,7 @@ pub use self::op::{Kinds, Op, OpKind};
 pub use self::writer::SubBatchWriter;
 use crate::BatchPart;
 use crate::codec::{Codec, Reader};
-use crate::locks::Lock;
+use crate::locks::{Lock, LockTarget};
 
 const VALID: &str = "a sub-batch is valid";
 
@@ -301,6 +301,12 @@ impl<'a> SubBatchRef<'a> {
     #[inline(always)]
     pub(crate) fn id_lock(&self) -> Option<Lock> {
         Some(Lock::of_digest(self.id?.digest()))
+    }
+
+    /// That of the first of [`Self::stored_locks`]. This decodes nothing else.
+    #[inline(always)]
+    pub(crate) fn first_lock_target(&self) -> Option<LockTarget> {
+        Some(LockTarget(u64::from_le_bytes(*self.locks.first_chunk()?)))
     }
 
     /// All its locks but that of the request ID.
