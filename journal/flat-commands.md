@@ -16,7 +16,7 @@ Commands were decoded into large enums, an intent was moved out of its map and b
 - **Receipts.** A replica encodes the stored outcome straight from the gathered results, and only a leader builds a `Receipt`. For a chosen ID, the receipt stays in that form from home's record to the participant's store.
 - **Intents** are linked in the order of their positions, through numbered slots. So the lowest open position, which is the [watermark](watermarks.md), is at hand, and an intent that lingers keeps only its own slot.
 - **Records** have a sorted ring for each session, with no gaps. A Forget names a range of sequence numbers.
-- **Old entries.** One module converts an old command to its flat form as it is met, and only that form is applied. Checkpoints keep their layout.
+- **Old entries.** One module converts an old command to its flat form as it is met, and only that form is applied. No node makes an old one, even to settle a backup. Checkpoints keep their layout.
 
 ## What each step gained
 
@@ -54,7 +54,7 @@ Each variant ran three times, on a core of its own, by the meter's clock.
 | also its rows' places in the index, which is what stands | 29.1, 30.6, 31.2 |
 | also its rows | 30.4, 32.0, 32.2 |
 
-So prefetching stays, though it is 4,200 of the instructions. The last three rows do not differ beyond the noise. The meter's tables are small, and the choice was not checked on large ones.
+So prefetching stays, though it is 4,200 of the instructions. The last three rows do not differ beyond the noise, but [a later comparison](lean-commit.md#rows-locks-and-lookups) speaks for the places in the index. The meter's tables are small, and the choice was not checked on large ones.
 
 ## Wrong guesses
 

@@ -38,30 +38,64 @@ The last five rows come from two builds, of three rows and of two, and are told 
 The old meter and the new ran at once on one core of a busy machine, with the driver's time included. In three such pairs, the first three rows saved 2.6, 3.2 and 4.6% of user time, and all five saved 1.5, 3.2 and 3.4%.
 **So the last two rows saved no time that could be measured.**
 
+### Rows, locks and lookups
+
+These came from two more builds, and are told apart by the functions that they changed.
+
+| step | instructions saved |
+|---|--:|
+| a put probes the index once, hashes its key with no call, and writes a [fixed head](../crates/core/partition/src/table/row.rs) in place of varints | 1,000 |
+| the same head and hash in the sweep, which calls nothing for a row | 550 |
+| a put is applied straight from its operation, with no `Duration` and no iterator over results | 450 |
+| the pass that checks conditions also finds which writes take versions | 300 |
+| locks in the index's own probe table, and intents counted by value | 300 |
+| a request ID is checked and stored in one probe, and its window is kept in milliseconds | 300 |
+| the same hash in the prefetch | 250 |
+| a leader looks only for TTLs before it logs a Prepare, keeps shares by rank, and has `begins_ttl` from the plan; records leave from the front | 1,000 |
+
+A third build put back a prefetch that the first had taken out, and added two steps that cost instructions to save time.
+The times are the meter's user time with its driver, with all builds at once on each of three cores of a busy machine.
+
+| build | instructions | seconds |
+|---|--:|---|
+| before these steps | 64,100 | 13.05, 13.73, 12.73 |
+| with them, and with no prefetch of a Resolve's places in the index | 58,900 | 12.78, 13.70, 12.58 |
+| with that prefetch, one of each command's first lock, and an entry's sub-batches dropped together. **This stands.** | 60,000 | 12.55, 13.46, 12.44 |
+
+**So 6% of the instructions were 2 to 4% of the time, and the build with the fewest was not the fastest.** The three parts of the last row were not timed apart.
+A profile by the clock shows why. Its hottest instructions all wait for memory: the atomic drop of a sub-batch just after its row was written, the index at a Resolve, the lock table, and the copies of entries.
+
+Wrong guesses:
+
+- *These steps would save 9,000.* Each saved about half of its estimate. Work that was taken out of a function came back as spills and bounds checks around it.
+- *A Resolve's place in the index is still cached from its Prepare.* Without its prefetch, which costs about 800, that read was the second hottest instruction.
+- *One codegen unit would inline more.* For five core crates it saved 470 instructions of 59,900, and no time beside the others above. It was not kept.
+- Moving later expiries one by one, and appending a long varint as one word, each saved nothing.
+
 ## Where it stands
 
 **The aim was 50,000 with 48 groups, and it is missed.** The aim of at most a fifth more for a hot balance or a chosen ID is met.
 
 | flags | before | after | misses of the instruction cache | bytes logged |
 |---|--:|--:|---|--:|
-| none: 48 groups | 125,600 | 64,100 | 4,080 to 2,100 | 2,670 to 2,623 |
-| `--raft-groups 18` | 116,000 | 58,500 | 3,240 to 1,680 | 2,581 |
-| `--hot-balance` | 143,000 | 77,700 | 5,110 to 2,990 | 2,794 |
-| `--chosen-id` | 137,500 | 78,400 | 4,480 to 2,640 | 2,787 |
+| none: 48 groups | 125,600 | 60,000 | 4,080 to 1,860 | 2,670 to 2,624 |
+| `--raft-groups 18` | 116,000 | 54,100 | 3,240 to 1,430 | 2,581 |
+| `--hot-balance` | 143,000 | 69,400 | 5,110 to 2,410 | 2,794 |
+| `--chosen-id` | 137,500 | 70,200 | 4,480 to 2,220 | 2,787 |
 
-The last three counts before are of `aee78dda`, whose first row was 124,700. The last two counts after lack the last five steps, and compare with 67,800.
+The last three counts before are of `aee78dda`, whose first row was 124,700. Misses of the last cache are 620, and were 632 before the steps for rows and locks.
 
 | stage | before | after | the spike's lane |
 |---|--:|--:|--:|
-| plan | 11,300 | 7,200 | 5,200 |
-| admission, letters and what leaders do | 39,900 | 14,000 | 10,300 |
-| apply, on three replicas | 57,000 | 29,900 | 18,700 |
-| get and ReadIndex | 2,900 | 2,300 | 2,500 |
-| expiry | 6,000 | 2,800 | 2,800 |
+| plan | 11,300 | 7,100 | 5,200 |
+| admission, letters and what leaders do | 39,900 | 13,400 | 10,300 |
+| apply, on three replicas | 57,000 | 27,200 | 18,700 |
+| get and ReadIndex | 2,900 | 2,200 | 2,500 |
+| expiry | 6,000 | 2,300 | 2,800 |
 | Raft, the log and ticks | 8,400 | 7,800 | 8,500 |
 
 The last row's profile now includes decoding Raft's messages, which was counted with the letters.
-Most of the gap to the lane is in applying. The lane assumed that a sub-batch has only puts, and it had fixed headers on rows.
+Most of the gap to the lane is in applying. The lane assumed that a sub-batch has only puts.
 
 ## Looked at, and left
 
@@ -71,4 +105,5 @@ Most of the gap to the lane is in applying. The lane assumed that a sub-batch ha
 - **The rest of Raft and the log,** which is 6,900 without ticks. The records' checksums are 1,400 of that, and copies of payloads about 1,000, with most of its cache misses.
   A follower would copy once less if its entries were slices of the log's chunk. But an intent that lingers would then keep every group's entries of that iteration in memory.
 - **The planner.** Writing the sub-batches takes 2,500, the fingerprint 1,500 and finding the groups 1,500. No line of those takes more than about 300, and the fingerprint's bytes are a format.
+- **Reading each command once,** for its prefetch and its application both. By the profile that would save about 700.
 - **A better guess at the size of a run of envelopes,** which counted the runs that were closed when full. It saved nothing.
