@@ -30,7 +30,7 @@ the cache, and one expires by being dropped.
 `kore bench footprint` then gave 130 B a key at 3 million keys, and 77 for the second half of them.
 The layout accounted for about 45: 21 in the slot and 22 in the index. The changes were these.
 
-- A row's header is varints: 7 bytes where it was 19, or 13 with an expiry. It has since become [a fixed head](lean-commit.md#rows-locks-and-lookups), which takes up to two more.
+- A row's header is varints: 7 bytes where it was 19, or 13 with an expiry. It has since become [a fixed head](lean-commit.md#rows-locks-and-lookups), which takes up to one more.
 - An index entry is 8 bytes, since a place is now a page's number and a slot. A page has at most 64
   rows, and their bits for checkpoints lie beside its address, so a write touches no other bitmap.
 - A delete leaves a hole for the next row to fill. Only when a shelf has more than a page of holes,

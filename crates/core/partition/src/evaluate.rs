@@ -279,7 +279,8 @@ impl RaftGroupState {
                 return ControlFlow::Continue(Some(EventOffset { partition, offset }));
             }
             Some(BatchPart::Publish(rows)) => {
-                if !self.publish_staged(rows, step, out) {
+                let is_whole = self.publish_staged(rows, step, out);
+                if !is_whole {
                     self.spares.results.clear();
                     return ControlFlow::Break(());
                 }
