@@ -18,11 +18,11 @@ use kore_wire::{
     AlterCluster, CallOptions, CallResponse, ClusterDescription, Fetch, GroupCall, GroupList,
     MESSAGE_BYTES_MAX, NodeStatus, Page, pb, status,
 };
-use tonic::Status;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
+use tonic::{Code, Status};
 
 use super::{ClientCredentials, ConnectTarget, connect, maps};
 use crate::Error;
@@ -32,6 +32,7 @@ use crate::Error;
 pub struct GrpcClient {
     address: Arc<str>,
     grpc: Grpc,
+    bearer: Bearer,
 }
 
 /// The generated gRPC client, with a client's TLS and token.
@@ -49,6 +50,23 @@ impl Interceptor for Bearer {
             request.metadata_mut().insert("authorization", value);
         }
         Ok(request)
+    }
+}
+
+impl Bearer {
+    /// Sends a request that its caller retries. If the token is refused, and its file has another by
+    /// then, the request only crossed a rotation, and is worth a retry.
+    async fn across_rotation<T>(
+        &self,
+        request: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let before = self.0.token();
+        request.await.map_err(|refusal| {
+            match refusal.code() == Code::Unauthenticated && self.0.token() != before {
+                true => status::to_status(NotAttempted::Unavailable { partition: None }),
+                false => refusal,
+            }
+        })
     }
 }
 
@@ -83,11 +101,16 @@ impl GrpcClient {
             endpoint.connect_with_connector(socket).await
         };
         let channel = connect.await.map_err(|error| unreachable(address, &error))?;
-        Ok(Self { address: address.into(), grpc: target.grpc(channel) })
+        Ok(Self {
+            address: address.into(),
+            grpc: target.grpc(channel),
+            bearer: Bearer(target.credentials.clone()),
+        })
     }
 
     pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, NotAttempted>, Error> {
-        let response = self.grpc.fetch(pb::FetchRequest::from(fetch)).await;
+        let response =
+            self.bearer.across_rotation(self.grpc.fetch(pb::FetchRequest::from(fetch))).await;
         match self.received(response) {
             Err(Error::NotAttempted(reason)) => Ok(Err(reason)),
             page => self.translate(Ok(page?)),
@@ -101,12 +124,16 @@ impl GrpcClient {
     }
 
     pub async fn alter_cluster(mut self, request: AlterCluster) -> Result<Response, Error> {
-        let response = self.grpc.alter_cluster(pb::AlterClusterRequest::from(request)).await;
+        let response = self
+            .bearer
+            .across_rotation(self.grpc.alter_cluster(pb::AlterClusterRequest::from(request)))
+            .await;
         self.translate(status::from_result(response)).map(|it: CallResponse| it.response)
     }
 
     pub async fn group(mut self, call: GroupCall) -> Result<GroupResult, Error> {
-        let response = self.grpc.group(pb::GroupRequest::from(call)).await;
+        let response =
+            self.bearer.across_rotation(self.grpc.group(pb::GroupRequest::from(call))).await;
         match self.received(response) {
             Err(Error::NotAttempted(reason)) => Ok(Err(reason.into())),
             response => self.translate(Ok(response?)),

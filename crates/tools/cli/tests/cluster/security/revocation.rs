@@ -213,3 +213,32 @@ async fn a_node_confirms_its_users_though_its_peers_have_no_room_for_a_client() 
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_fetch_and_a_group_call_that_cross_the_rotation_of_their_token_are_retried() {
+    let kore = Kore::secured(1).await;
+    let old = kore.create_user("app", "read:stream:* read:group:*").await;
+    let (new, _) = kore.client.create_token("app").await.unwrap();
+    kore.revoke(&old).await;
+    let file = kore.nodes.dir().join("app.token");
+    std::fs::write(&file, new.expose()).unwrap();
+    let settings = kore.settings(&new).with_files(None, Some(file.clone())).unwrap();
+    let client = settings.connect(kore.nodes.addresses()).await.unwrap();
+    let fetch = || client.fetch(Fetch::new(STREAM, StreamPartition(0), OLDEST));
+    fetch().await.unwrap();
+
+    // A node holds a request with an unknown token for half a second, in case the token is new.
+    std::fs::write(&file, old.expose()).unwrap();
+    let rotate = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        std::fs::write(&file, new.expose()).unwrap();
+    };
+    let group = "ledger".into();
+    let offsets =
+        client.call_group(&group, kore_wire::NativeGroupRequest::FetchOffsets(Vec::new()));
+    let ((), page, offsets) = tokio::join!(biased; rotate, fetch(), offsets);
+    assert!(page.is_ok() && offsets.is_ok(), "{page:?}, {offsets:?}");
+
+    std::fs::write(&file, old.expose()).unwrap();
+    assert_eq!(refusal(fetch().await), UNAUTHENTICATED);
+}
