@@ -210,7 +210,7 @@ func (c *Client) ask(ctx context.Context, route func(*clusterMap) (group, *NotAt
 func describeAnySeed(ctx context.Context, config *Config) (*korepb.ClusterDescription, error) {
 	description, cause := firstSuccess(ctx, config.Servers, func(ctx context.Context, address string) (*korepb.ClusterDescription, error) {
 		address = strings.TrimSpace(address)
-		ips, err := resolve(ctx, address)
+		ips, err := resolveSeed(ctx, address)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", address, err)
 		}

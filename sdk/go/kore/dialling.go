@@ -26,7 +26,8 @@ const (
 type lookup struct {
 	began time.Time
 	done  chan struct{}
-	// last is the name's previous answer, if any. found and err are set once done is closed.
+	// last is the name's previous answer, if any. found and err are set once done is closed, and after
+	// an error found is last.
 	last, found []string
 	err         error
 }
@@ -55,8 +56,8 @@ func lookUp(host string) *lookup {
 		defer close(l.done)
 		ctx, cancel := context.WithTimeout(context.Background(), firstLookupTimeout)
 		defer cancel()
-		if l.found, l.err = net.DefaultResolver.LookupHost(ctx, host); l.err != nil && l.last != nil {
-			l.found, l.err = l.last, nil
+		if l.found, l.err = net.DefaultResolver.LookupHost(ctx, host); l.err != nil {
+			l.found = l.last
 		}
 	}()
 	return l
@@ -64,7 +65,14 @@ func lookUp(host string) *lookup {
 
 // resolve returns the IP addresses of a host:port. If the look-up is slow or fails, they are the last
 // that it had. An old one is safe, because a connection names the node that it is meant for.
-func resolve(ctx context.Context, address string) ([]string, error) {
+func resolve(ctx context.Context, address string) ([]string, error) { return find(ctx, address, true) }
+
+// resolveSeed waits for a look-up. The name's last addresses may belong to another cluster by now.
+func resolveSeed(ctx context.Context, address string) ([]string, error) {
+	return find(ctx, address, false)
+}
+
+func find(ctx context.Context, address string, mayRemember bool) ([]string, error) {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -74,12 +82,16 @@ func resolve(ctx context.Context, address string) ([]string, error) {
 	}
 	l := lookUp(host)
 	var late <-chan time.Time
-	if l.last != nil {
+	mayRemember = mayRemember && l.last != nil
+	if mayRemember {
 		late = time.After(lookupTimeout - time.Since(l.began))
 	}
 	select {
 	case <-l.done:
-		return l.found, l.err
+		if l.err != nil && !mayRemember {
+			return nil, l.err
+		}
+		return l.found, nil
 	case <-late:
 		return l.last, nil
 	case <-ctx.Done():

@@ -14,6 +14,8 @@ const NEXT_ATTEMPT_DELAY = 250;
 
 interface Name {
   last?: string[];
+  /** How many look-ups have succeeded. */
+  answers: number;
   failure?: unknown;
   /** When the running look-up began. It outlives its callers, so that the next one has its answer. */
   began?: number | undefined;
@@ -32,6 +34,7 @@ export function split(address: string): { host: string; port: number } {
 async function lookUp(host: string, name: Name): Promise<void> {
   try {
     name.last = (await lookup(host, { all: true })).map((it) => it.address);
+    name.answers++;
   } catch (error) {
     name.failure = error;
   }
@@ -41,20 +44,22 @@ async function lookUp(host: string, name: Name): Promise<void> {
 
 /**
  * The IP addresses of a `host:port`. If the look-up is slow or fails, they are the last that it had. An old one is
- * safe, because a connection names the node that it is meant for.
+ * safe, because a connection names the node that it is meant for. One to a seed names none, and an old address may
+ * belong to another cluster by now, so a seed waits for its look-up.
  */
-export async function resolveHost(address: string, signal?: AbortSignal): Promise<string[]> {
+export async function resolveHost(address: string, signal?: AbortSignal, { isSeed = false } = {}): Promise<string[]> {
   const { host } = split(address);
   if (isIP(host)) return [host];
-  const name = names.get(host) ?? { ended: new Notifier() };
+  const name = names.get(host) ?? { answers: 0, ended: new Notifier() };
+  const { answers } = name;
   names.set(host, name);
   if (name.began === undefined) {
     name.began = monotonic();
     void lookUp(host, name);
   }
-  const left = name.began + (name.last ? LOOKUP_TIMEOUT : FIRST_LOOKUP_TIMEOUT) - monotonic();
+  const left = name.began + (name.last && !isSeed ? LOOKUP_TIMEOUT : FIRST_LOOKUP_TIMEOUT) - monotonic();
   if (left > 0) await name.ended.wait(left, signal);
-  if (!name.last) throw name.failure ?? new Error("no name server answered");
+  if (!name.last || (isSeed && name.answers === answers)) throw name.failure ?? new Error("no name server answered");
   return name.last;
 }
 

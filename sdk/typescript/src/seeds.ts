@@ -23,7 +23,7 @@ export async function describeAny(config: Settings, signal?: AbortSignal): Promi
       throw error;
     };
     // Each address may be another node, so each counts as a seed.
-    const ips = await resolveHost(address, signal).catch(note);
+    const ips = await resolveHost(address, signal, { isSeed: true }).catch(note);
     return firstSuccess(ips, signal, (ip, signal) => describe(config, address, ip, signal).catch(note));
   };
   const answer = await firstSuccess(config.servers, signal, describeSeed).catch(() => undefined);

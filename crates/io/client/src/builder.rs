@@ -104,7 +104,8 @@ impl ClientBuilder {
     ) -> Result<(String, ClusterDescription), Error> {
         let credentials = &Arc::new(self.credentials.clone());
         let ask = |seed: String| async move {
-            let found = Resolved::of(&seed).await.map_err(|it| vec![unreachable(&seed, &it)])?;
+            let found =
+                Resolved::of_seed(&seed).await.map_err(|it| vec![unreachable(&seed, &it)])?;
             // Each address may be another node, so each counts as a seed.
             let description = first_success(found.split(), |address| {
                 let target = ConnectTarget::any(&seed, credentials.clone()).at(address);

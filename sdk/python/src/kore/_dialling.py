@@ -47,10 +47,11 @@ def _look_up(host: str, ended: Future[Exception | None]) -> None:
     ended.set_result(failure)
 
 
-async def resolve(address: str) -> list[str]:
+async def resolve(address: str, *, is_seed: bool = False) -> list[str]:
     """The IP addresses of a `host:port`. If the look-up is slow or fails, they are the last that it had.
 
-    An old one is safe, because a connection names the node that it is meant for.
+    An old one is safe, because a connection names the node that it is meant for. One to a seed names none, and
+    an old address may belong to another cluster by now, so a seed waits for its look-up.
     """
     host, _ = split(address)
     with suppress(ValueError):
@@ -65,12 +66,13 @@ async def resolve(address: str) -> list[str]:
         except RuntimeError as error:
             del _running[host]
             ended.set_result(error)
-    failure = None
+    may_remember = host in _last and not is_seed
+    failure: Exception | None = TimeoutError("no name server answered")
     with suppress(TimeoutError):
-        async with asyncio.timeout(began + (_LOOKUP_TIMEOUT if host in _last else _FIRST_LOOKUP_TIMEOUT) - monotonic()):
+        async with asyncio.timeout(began + (_LOOKUP_TIMEOUT if may_remember else _FIRST_LOOKUP_TIMEOUT) - monotonic()):
             failure = await asyncio.wrap_future(ended)
-    if host not in _last:
-        raise ConnectionError(f"cannot find {host}: {failure or 'no name server answered'}")
+    if failure and not may_remember:
+        raise ConnectionError(f"cannot find {host}: {failure}")
     return _last[host]
 
 

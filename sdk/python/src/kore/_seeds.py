@@ -38,7 +38,7 @@ async def describe_any(config: Config) -> tuple[ClusterDescription, float]:
 
     async def describe_seed(address: str) -> tuple[ClusterDescription, float]:
         try:
-            ips = await resolve(address)
+            ips = await resolve(address, is_seed=True)
         except DIAL_ERRORS as error:
             failures[address] = error
             raise

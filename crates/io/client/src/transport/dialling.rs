@@ -2,7 +2,7 @@
 //! dead address may stop that. See `journal/rotation-and-names.md`.
 //!
 //! A remembered address can be out of date. That is safe, because a connection names the node that
-//! it is meant for, and any other closes it.
+//! it is meant for, and any other closes it. One to a seed names none, so it never uses such an address.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -46,6 +46,15 @@ pub struct Resolved {
 impl Resolved {
     /// Looks the name up. If that is slow or fails, it returns the name's last addresses.
     pub async fn of(address: &str) -> io::Result<Self> {
+        Self::find(address, true).await
+    }
+
+    /// Waits for a look-up. The name's last addresses may belong to another cluster by now.
+    pub(crate) async fn of_seed(address: &str) -> io::Result<Self> {
+        Self::find(address, false).await
+    }
+
+    async fn find(address: &str, may_remember: bool) -> io::Result<Self> {
         if let Ok(literal) = address.parse() {
             return Ok(Self { addresses: vec![literal], is_remembered: false });
         }
@@ -53,7 +62,10 @@ impl Resolved {
             let mut names = NAMES.lock();
             let name = names.entry(address.into()).or_default();
             let lookup = name.lookup.take().map_or_else(|| look_up(address.into()), Ok)?;
-            (name.last.clone(), name.lookup.insert(lookup).clone())
+            (
+                if may_remember { name.last.clone() } else { Vec::new() },
+                name.lookup.insert(lookup).clone(),
+            )
         };
         let limit = if last.is_empty() { FIRST_LOOKUP_TIMEOUT } else { LOOKUP_TIMEOUT };
         let found = match timeout_at(began + limit, answer.wait_for(Option::is_some)).await {
@@ -130,6 +142,15 @@ mod tests {
     use tokio::net::TcpSocket;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_seed_is_never_dialled_at_a_remembered_address() {
+        // With no port, each look-up fails before it asks a name server.
+        let (name, last) = ("seed", vec!["127.0.0.1:1".parse().unwrap()]);
+        NAMES.lock().insert(name.into(), Name { last: last.clone(), lookup: None });
+        assert_eq!(Resolved::of(name).await.unwrap().addresses, last);
+        assert!(Resolved::of_seed(name).await.is_err());
+    }
 
     #[tokio::test]
     async fn a_refusal_at_a_remembered_address_does_not_show_that_the_node_is_down() {

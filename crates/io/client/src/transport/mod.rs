@@ -122,6 +122,7 @@ async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsS
 async fn connect_directly(target: ConnectTarget) -> io::Result<MaybeTlsStream> {
     let resolved = match target.resolved {
         Some(resolved) => resolved,
+        None if target.destination.is_none() => Resolved::of_seed(&target.address).await?,
         None => Resolved::of(&target.address).await?,
     };
     let socket = resolved.connect(CONNECT_TIMEOUT).await?;

@@ -42,6 +42,7 @@ final class Dialling {
     /** The name's previous answer, if any, until there is a newer one. */
     volatile List<InetAddress> found;
 
+    /** It is null once this look-up has succeeded. */
     volatile String failure = "no name server answered";
 
     Lookup(String host, Lookup previous) {
@@ -52,8 +53,9 @@ final class Dialling {
     private void run(String host) {
       try {
         found = List.of(InetAddress.getAllByName(host));
+        failure = null;
       } catch (UnknownHostException e) {
-        failure = e.getMessage();
+        failure = String.valueOf(e.getMessage());
       } finally {
         ended.countDown();
       }
@@ -84,6 +86,15 @@ final class Dialling {
    * last that it had. An old one is safe, because a connection names the node that it is meant for.
    */
   static List<InetAddress> resolve(String address) throws IOException {
+    return find(address, true);
+  }
+
+  /** Waits for a look-up. The name's last addresses may belong to another cluster by now. */
+  static List<InetAddress> resolveSeed(String address) throws IOException {
+    return find(address, false);
+  }
+
+  private static List<InetAddress> find(String address, boolean mayRemember) throws IOException {
     String host = split(address).getHostString();
     if (host.contains(":") || host.matches("[0-9.]+")) {
       return List.of(InetAddress.getByName(host));
@@ -91,14 +102,16 @@ final class Dialling {
     Lookup lookup =
         LOOKUPS.compute(
             host, (key, it) -> it != null && it.ended.getCount() > 0 ? it : new Lookup(host, it));
-    long limit = lookup.found.isEmpty() ? FIRST_LOOKUP_TIMEOUT : LOOKUP_TIMEOUT;
+    boolean hasFallback = mayRemember && !lookup.found.isEmpty();
+    long limit = hasFallback ? LOOKUP_TIMEOUT : FIRST_LOOKUP_TIMEOUT;
     try {
       lookup.ended.await(lookup.began + limit - Time.now(), NANOSECONDS);
     } catch (InterruptedException e) {
       throw interrupted();
     }
-    if (lookup.found.isEmpty()) {
-      throw new UnknownHostException(lookup.failure);
+    String failure = lookup.failure;
+    if (failure != null && !hasFallback) {
+      throw new UnknownHostException(failure);
     }
     return lookup.found;
   }

@@ -42,7 +42,7 @@ final class Seeds {
   }
 
   private Reply describeSeed(String address) throws IOException {
-    List<InetAddress> ips = noting(address, Dialling::resolve);
+    List<InetAddress> ips = noting(address, Dialling::resolveSeed);
     // Each address may be another node, so each counts as a seed.
     return Dialling.firstSuccess(ips, ip -> noting(address, it -> describe(it, ip)));
   }
