@@ -99,7 +99,7 @@ A recycled segment may now keep its old bytes for 256 segments of log. Kore prom
 
 ## What the model says
 
-With 192 MiB of spare and open segments beside the held log, 7.5 GB allowed about 91,000 updates a second. It now allows about 117,000, or 127,000 with the rival. These are sums: **no run on the disk has confirmed them.**
+With 192 MiB of spare and open segments beside the held log, 7.5 GB allowed about 91,000 updates a second. It now allows about 117,000, or 127,000 with the rival. These are sums. [Later runs](runs/what-the-disk-bears.md) measured the limit, and refined them.
 
 ## What was not built
 
