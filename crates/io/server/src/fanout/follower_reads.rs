@@ -340,7 +340,7 @@ mod tests {
     fn a_reader_that_a_full_link_holds_back_is_judged_by_its_partitions_pace() {
         let mut stats = ReaderStats::default();
         // In each 100 ms it is sent 10 ms of the partition, which has 5,000 events a second.
-        let reasons = [0, 1, 2, 3].map(|nth| {
+        let reasons = [0, 1, 2, 3, 4].map(|nth| {
             let (first, mut batches) = (Offset(50 * nth), Vec::new());
             let events = vec![Event::default(); 50];
             kore_records::encode(first, Timestamp(10 * nth), &events, &mut batches);
@@ -348,7 +348,7 @@ mod tests {
             stats.record_page(&Page { partition, first, next, end, batches: batches.into() });
             stats.should_redirect(|| 10, || true, true)
         });
-        assert_eq!(reasons, [None, None, None, Some(RedirectReason::Hot)]);
+        assert_eq!(reasons, [None, None, None, None, Some(RedirectReason::Hot)]);
     }
 
     #[test]
