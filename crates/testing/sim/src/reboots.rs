@@ -236,6 +236,8 @@ impl Run {
                 self.world.cluster.cut_power(*host);
                 self.world.cluster.put_back(*host, disk);
             }
+            // No connection outlasts a power cut, but a simulated packet that is in flight would.
+            self.world.run_for(Duration::from_millis(100))?;
             self.live.iter().for_each(|&it| self.world.cluster.start(it));
             self.serve(if is_old { 3000..5000 } else { 1..2 })?;
         }

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kore_control::{MetadataChange, PlacementChange};
 use kore_model::NodeId;
 use kore_sim::lost_majority::recover;
 use kore_sim::reboots::{UNTIL_DEAD, await_return, shut_down};
-use kore_sim::{DiskCopy, HostId, Judgement, Shape, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, DiskCopy, HostId, Judgement, Shape, World};
 
-use crate::order::{boot, commit, replica, status};
+use crate::order::{P0, boot, commit, replica, status};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -16,9 +17,13 @@ const C: HostId = HostId(2);
 const A_WHILE: Duration = Duration::from_secs(5);
 
 fn for_each_seed(story: impl Fn(&mut World) -> Judgement) {
+    with_nodes(3, story);
+}
+
+fn with_nodes(nodes: u32, story: impl Fn(&mut World) -> Judgement) {
     for seed in 0..5 {
         let run = || {
-            let mut world = World::new(Shape { churns: true, ..Shape::plain(3, 1) }, seed)?;
+            let mut world = World::new(Shape { churns: true, ..Shape::plain(nodes, 1) }, seed)?;
             world.cluster.cut_power(C);
             world.run_for(UNTIL_DEAD)?;
             commit(&mut world, "pending")?;
@@ -58,6 +63,28 @@ fn reboots_in_turn_need_no_operator_and_the_dead_voter_is_taken_back() {
         world.expect("C is a voter", |it| {
             [A, B].iter().all(|&h| replica(it, h).voters.len() == 3)
         })?;
+        world.recover_and_judge()
+    });
+}
+
+/// The first reboot leaves two voters, because C is leaving. The second comes as a fourth node joins them.
+#[test]
+fn a_stop_waits_for_the_end_of_a_joint_change_that_needs_it() {
+    with_nodes(4, |world| {
+        world.cluster.network.intercept(|it| match (it.to, it.envelope.group()) {
+            (NodeId(4), P0) => Delivery::Drop,
+            _ => Delivery::Pass,
+        });
+        let change = PlacementChange { group: P0, after: 0, to: [1, 2, 4].map(NodeId).into() };
+        world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+        shut_down(world, B)?;
+        start(world, B)?;
+        world.run_for(A_WHILE)?;
+        world.cluster.network.heal();
+        world.expect("it is joint", |it| !replica(it, B).recovery.incoming_voters.is_empty())?;
+        shut_down(world, B)?;
+        start(world, B)?;
+        commit(world, "paid")?;
         world.recover_and_judge()
     });
 }

@@ -230,7 +230,16 @@ impl RaftGroup {
             && self.membership().has_voter(cx.id())
             && cx.replicas(self.group).len() % 2 == 1
             && !cx.state.map.trusts_disks
-            && (self.dead_voter(cx).is_some() || self.is_reduced(self.membership(), cx))
+            && (self.dead_voter(cx).is_some()
+                || self.is_reduced(self.membership(), cx)
+                || self.is_replacing_the_dead(cx))
+    }
+
+    /// Whether a joint change is under way beside a dead holder. If the dead one was dropped before, the
+    /// change cannot end without us, and our next process would find no leader to go by.
+    fn is_replacing_the_dead(&self, cx: &Context) -> bool {
+        !self.membership().outgoing.is_empty()
+            && cx.holders(self.group).any(|it| cx.state.health.is_dead(it, cx.now.instant))
     }
 
     /// Whether enough of the voters that are `there` will stay, to meet every quorum once one is dropped.
