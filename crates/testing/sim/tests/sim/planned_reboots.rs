@@ -81,7 +81,9 @@ fn a_stop_waits_for_the_end_of_a_joint_change_that_needs_it() {
         start(world, B)?;
         world.run_for(A_WHILE)?;
         world.cluster.network.heal();
-        world.expect("it is joint", |it| !replica(it, B).recovery.incoming_voters.is_empty())?;
+        let is_joint =
+            |it: &mut World, host| !replica(it, host).recovery.incoming_voters.is_empty();
+        world.expect("it is joint", |it| is_joint(it, A) || is_joint(it, B))?;
         shut_down(world, B)?;
         start(world, B)?;
         commit(world, "paid")?;
@@ -195,6 +197,25 @@ fn a_witness_that_stopped_cleanly_may_return_on_another_machine() {
         [B, C].into_iter().for_each(|host| world.cluster.start(host));
         await_return(world, moved)
     });
+}
+
+/// Two voters that are gaining a third look like a reduced membership, but nobody is a witness there.
+#[test]
+fn an_old_disk_does_not_wait_in_a_group_that_is_growing() -> Judgement {
+    let mut shape = Shape::plain(3, 1);
+    shape.settings.replicas = 2;
+    let world = &mut World::new(shape, 0)?;
+    let copy = world.cluster.copy_disk(B);
+    world.cluster.cut_power(B);
+    start(world, B)?;
+    commit(world, "paid")?;
+    world.cluster.isolate(C);
+    let change = PlacementChange { group: P0, after: 0, to: [1, 2, 3].map(NodeId).into() };
+    world.alter_cluster(MetadataChange::StartMoves(vec![change]), CALL_TIMEOUT)?;
+    world.run_for(A_WHILE)?;
+    [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster.put_back(B, &copy);
+    world.recover_and_judge()
 }
 
 #[test]

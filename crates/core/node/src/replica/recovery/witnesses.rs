@@ -117,6 +117,9 @@ impl RaftGroup {
             stops.of_peers.values_mut().for_each(|stop| stop.is_witnessed = false);
             let gone = old.outgoing.difference(&next.voters).next().filter(|_| is_drop);
             stops.dropped = gone.map(|&node| DroppedVoter { node, moves });
+        } else {
+            let removed = &old.learners - &next.learners;
+            stops.dropped.take_if(|it| removed.contains(&it.node));
         }
     }
 
@@ -142,7 +145,8 @@ impl RaftGroup {
         let answers = |node| node == cx.id() || self.in_sync.has_answered(node, now);
         let ours = self.needs_witnesses(cx).then(|| self.dead_voter(cx));
         let mut notices = stops.under_way(now).map(|stop| stop.dead).chain(ours).peekable();
-        if notices.peek().is_some() && self.is_reduced_for_good(cx) {
+        let is_stopping = notices.peek().is_some();
+        if is_stopping && self.is_reduced_for_good(cx) {
             return None;
         }
         if let Some(dead) = notices.flatten().find(|it| voters.contains(it) && !answers(*it))
@@ -154,8 +158,8 @@ impl RaftGroup {
             return membership.step(&rest, is_ready);
         }
         // The dropped voter need not catch up: it lags, as it did before. But after a move, it may have
-        // discarded its log.
-        let is_back = !stops.of_peers.keys().any(|it| voters.contains(it));
+        // discarded its log. A stop that comes halfway through this has it dropped again.
+        let is_back = is_stopping || !stops.of_peers.keys().any(|it| voters.contains(it));
         let dropped = stops.dropped.filter(|it| is_back && it.moves == self.moves(cx));
         let is_dropped = |learner| dropped.is_some_and(|it| it.node == learner);
         membership.step(cx.replicas(self.group), |it| is_dropped(it) || is_ready(it))
@@ -199,6 +203,7 @@ impl RaftGroup {
         let clears_us = |it| responses.get(&it).is_some_and(|it| it.testimony != Testimony::None);
         if !self.is_reduced(newest, cx)
             || !self.may_have_twin(probation, cx)
+            || !self.may_follow_a_drop(probation, cx)
             || !newest.has_voter(cx.id())
             || meets_every_quorum(newest, clears_us)
         {
@@ -206,6 +211,16 @@ impl RaftGroup {
         }
         rare!("a disk that may have a twin waited in a reduced membership");
         newest.voters.iter().copied().filter(|&it| it != cx.id() && !clears_us(it)).collect()
+    }
+
+    /// Whether the newest membership may lack a voter that was dropped. A group that is growing from two
+    /// voters to three has no witnesses, and its newcomer has never been a voter.
+    fn may_follow_a_drop(&self, probation: &Probation, cx: &Context) -> bool {
+        let (newest, round) = (self.newest_membership(probation), &probation.recovery);
+        let may_have_voted =
+            |node| round.responses.get(node).is_none_or(|it| it.logged_voters.contains(node));
+        self.recovery.stops.dropped.is_some_and(|it| cx.is_holder(it.node, self.group))
+            || round.asked.iter().filter(|it| !newest.voters.contains(it)).any(may_have_voted)
     }
 
     /// Whether a process of our node may have gone on from another copy of this disk, and may still run.
@@ -231,7 +246,8 @@ impl RaftGroup {
             && cx.replicas(self.group).len() % 2 == 1
             && !cx.state.map.trusts_disks
             && (self.dead_voter(cx).is_some()
-                || self.is_reduced(self.membership(), cx)
+                || (self.is_reduced(self.membership(), cx)
+                    && self.recovery.stops.dropped.is_some())
                 || self.is_replacing_the_dead(cx))
     }
 
@@ -273,10 +289,13 @@ impl RaftGroup {
         membership.voters.len().is_multiple_of(2) && cx.replicas(self.group).len() % 2 == 1
     }
 
-    /// Whether our membership is reduced, and neither it nor our log names another voter.
+    /// Whether our membership is reduced by a drop, and neither it nor our log names another voter. The
+    /// dropped one must be no learner, so that its own log still shows that it was a voter.
     fn is_reduced_for_good(&self, cx: &Context) -> bool {
         let membership = self.membership();
+        let is_left_out = |it| cx.is_holder(it, self.group) && !membership.learners.contains(&it);
         self.is_reduced(membership, cx)
+            && self.recovery.stops.dropped.is_some_and(|it| is_left_out(it.node))
             && membership.outgoing.is_empty()
             && self.logged_voters().iter().all(|it| membership.voters.contains(it))
     }
