@@ -9,7 +9,7 @@ use kore_sim::lost_majority::recover;
 use kore_sim::reboots::{UNTIL_DEAD, await_return, shut_down};
 use kore_sim::{CALL_TIMEOUT, Delivery, DiskCopy, HostId, Judgement, Shape, World};
 
-use crate::order::{P0, boot, commit, replica, status};
+use crate::order::{A_MOMENT, P0, boot, commit, replica, status};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -81,9 +81,15 @@ fn a_stop_waits_for_the_end_of_a_joint_change_that_needs_it() {
         start(world, B)?;
         world.run_for(A_WHILE)?;
         world.cluster.network.heal();
-        let is_joint =
-            |it: &mut World, host| !replica(it, host).recovery.incoming_voters.is_empty();
-        world.expect("it is joint", |it| is_joint(it, A) || is_joint(it, B))?;
+        world.expect("it is joint", |it| !replica(it, B).recovery.incoming_voters.is_empty())?;
+        world.cluster.network.intercept(|it| match it.envelope.group() {
+            P0 => Delivery::Drop,
+            _ => Delivery::Pass,
+        });
+        world.cluster.begin_stopping(B);
+        world.run_for(A_MOMENT)?;
+        assert!(replica(world, B).delays_stop);
+        world.cluster.network.heal();
         shut_down(world, B)?;
         start(world, B)?;
         commit(world, "paid")?;

@@ -217,8 +217,15 @@ impl RaftGroup {
     /// voters to three has no witnesses, and its newcomer has never been a voter.
     fn may_follow_a_drop(&self, probation: &Probation, cx: &Context) -> bool {
         let (newest, round) = (self.newest_membership(probation), &probation.recovery);
-        let may_have_voted =
-            |node| round.responses.get(node).is_none_or(|it| it.logged_voters.contains(node));
+        // A newcomer may have logged its own promotion, but then it lacks nothing that has been applied.
+        let applied =
+            round.responses.values().map(|it| it.applied.index).fold(self.applied(), u64::max);
+        let may_have_voted = |node: &NodeId| {
+            round.responses.get(node).is_none_or(|it| {
+                it.membership.has_voter(*node)
+                    || (it.logged_voters.contains(node) && it.last_log_id.index < applied)
+            })
+        };
         self.recovery.stops.dropped.is_some_and(|it| cx.is_holder(it.node, self.group))
             || round.asked.iter().filter(|it| !newest.voters.contains(it)).any(may_have_voted)
     }
