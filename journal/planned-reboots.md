@@ -26,9 +26,24 @@ The voters must be even. Two quorums then share two voters, so one forgotten vot
 - *"A proven Y is enough."* Y is cut off and runs on, a clone takes its place, and X later gets its disk from the stop. X and the original then serve, and Z's fence comes too late. They cannot tell that from a plain reboot, so it is the clone that must wait: step 5.
 - *"Then no moved disk may go on in a reduced membership."* Every new pod is a moved disk. So the witness's word clears it, and so does a record of a clean stop, which tells it that its last process has ended.
 - *"Peers' epochs show an original that it has been succeeded."* Only at its first start, since the next compares them with that start's epoch. The model led to this. So a disk that has started in vain also waits if its log is shorter than a peer's, and a witness must have committed something.
+- *"Two voters where the map wants three show a drop."* So does a group that is growing, and one seed of 1,500 left a disk waiting there for good. Step 5 now needs a sign of a drop: a peer remembers it, or the third holder's log shows that it has been a voter. So nobody is a witness while the dropped one is a learner.
+- *"With no dead voter, a stop need not wait."* A joint change that replaces the dropped voter cannot end without X. Two seeds of 4,000 stopped in the middle of one.
 - *"The map says how long a node has been silent."* That time restarts whenever one of many silent nodes returns, as after each reboot with a zone down. Each worker counts for itself.
 
 ## Options
+
+Two policies were built, and each scenario was played once for each, by the fault suite on three nodes under load. "Waits" means that nothing committed in the suite's 90 s.
+
+| with Z long dead | drop before a stop (chosen) | drop every dead voter |
+|---|---|---|
+| X and Y are rebooted in turn, one with an old disk | serves | serves |
+| X loses power, and returns | **waits** for Z or `trust-disk`, as before | serves |
+| X dies, and Z returns | serves, as before | **waits** for X or `recover` |
+
+No history lost a write. The second policy's wait is the worse: it is new, it holds for as long as any node is down, and it ends only by giving X up for good. Its running Y also speaks with no notice, so a moved disk must wait more often.
+Its code is in the history, as "node: drop every dead voter until it returns".
+
+On three local nodes of an overloaded machine, with a development build and no NTP, six reboots in turn took 1.0 to 1.2 s to stop. The first write committed 0.2 to 1.0 s after the start.
 
 **Leave Z out until it returns** was the first design too. It has the second policy's cost from the first reboot on, and gains nothing, since step 2 needs a notice.
 
@@ -48,11 +63,12 @@ The voters must be even. Two quorums then share two voters, so one forgotten vot
 The first model loses a write with five voters and three witnesses, or without the joint step. The second does with any of seven parts left out, and after 12 million states if a witness tells every process.
 It lets both disks be old at once. It leaves out a round that hears Z while both are, which loses writes under the old rule too. Only Y has two machines, and it has no moves, `trust-disk`, `replace` or `recover`.
 
-`cargo xtask sim --reboots` has those.
+`cargo xtask sim --reboots` has those. Each of the mutants in `xtask/mutants/reboots.toml` fails its scripted test.
 
 ## What it costs
 
 - From the stop until X is back, Z's return does not help. If X never boots, `recover` is needed, and loses nothing. Before, Y and Z would have served once Z had been trusted, or at once if it had kept its flush record. A plain restart pays this too, since SIGTERM does not say which it is.
-- Step 5 can wait for `trust-disk` with all nodes back. That takes a witness that crashes during X's absence, and returns on another machine or an old disk. The same holds for the moment in which a group grows from two voters to three.
+- Step 5 can wait for `trust-disk` with all nodes back. That takes a witness that crashes during X's absence, and returns on another machine or an old disk.
 - Writes that are made while Z is dead are on two disks, as before. If both disks forget them and Z returns, they are lost, as before.
+- Step 5 misses a drop if Z's log ends between a drop and its return as a voter, and Z has restarted since. Z must have been up for just that second. A loss then also takes a replaced witness that runs on, and an old disk of X. A mark in the membership would close it, but changes a stored layout. The models leave this out.
 - Step 5 sees a clone only if its machine has another name, as [bug 132](bugs/bug-132-original-after-its-clone.md)'s rule does.
