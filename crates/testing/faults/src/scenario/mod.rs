@@ -122,6 +122,8 @@ pub enum Scenario {
     CleanStopTrap,
     /// Reboot every node in turn beside a dead one, A with an old disk; they must serve by themselves
     RebootBesideDead,
+    /// C is long dead, and A loses power and returns; A and B must serve by themselves
+    PowerCutBesideDead,
     /// C is long dead, A dies, and C returns; B and C must serve by themselves
     DeadNodeReturns,
     /// Stop or kill all nodes, and start all but one, with `trust-disk` on those that wait
@@ -251,6 +253,7 @@ impl Scenario {
             Self::StopWhileDown => restarts::stop_while_down(lab, [a, b, c]).await?,
             Self::CleanStopTrap => return restarts::trap(lab, [a, b, c]).await,
             Self::RebootBesideDead => restarts::reboot_beside_dead(lab, [a, c]).await?,
+            Self::PowerCutBesideDead => restarts::power_cut_beside_dead(lab, [a, c]).await?,
             Self::DeadNodeReturns => restarts::dead_node_returns(lab, [a, c]).await?,
             Self::PartialReturn => restarts::partial_return(lab, c).await?,
             Self::AlwaysTrusted => return restarts::always_trusted(lab, c).await,

@@ -53,6 +53,14 @@ pub async fn reboot_beside_dead(lab: &mut Lab, [a, c]: [usize; 2]) -> Result<()>
     Ok(())
 }
 
+pub async fn power_cut_beside_dead(lab: &mut Lab, [a, c]: [usize; 2]) -> Result<()> {
+    leave_dead(lab, c).await?;
+    pause(lab, 2000, 2000).await?;
+    lab.forget_flush_records();
+    lab.kill(a)?;
+    lab.revive(a)
+}
+
 /// A group that had dropped C for good would wait for A.
 pub async fn dead_node_returns(lab: &mut Lab, [a, c]: [usize; 2]) -> Result<()> {
     leave_dead(lab, c).await?;

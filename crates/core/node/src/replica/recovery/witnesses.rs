@@ -30,6 +30,11 @@ use crate::message::{DroppedVoter, Eligibility, Message, RecoveryResponse, Testi
 use crate::record::Membership;
 use crate::replica::RaftGroup;
 
+/// The rival policy: drop every dead voter until it returns, and let any running voter be a witness.
+fn drops_every_dead_voter() -> bool {
+    true
+}
+
 /// A stopping node repeats its notice every Raft tick. After this long with none, it has ended, and a
 /// leader that needed it for a quorum has stepped down.
 const NOTICE_LIFE: Duration = Duration::from_secs(2);
@@ -145,7 +150,9 @@ impl RaftGroup {
         if notices.peek().is_some() && self.is_reduced_for_good(cx) {
             return None;
         }
-        if let Some(dead) = notices.flatten().find(|it| voters.contains(it) && !answers(*it))
+        let unasked = self.dead_voter(cx).filter(|_| drops_every_dead_voter());
+        if let Some(dead) =
+            notices.flatten().chain(unasked).find(|it| voters.contains(it) && !answers(*it))
             && voters.len() % 2 == 1
             && voters.iter().filter(|it| answers(**it)).count() > voters.len() / 2
             && self.could_have_witnesses(answers, cx)
@@ -156,7 +163,9 @@ impl RaftGroup {
         // The dropped voter need not catch up: it lags, as it did before. But after a move, it may have
         // discarded its log.
         let is_back = !stops.of_peers.keys().any(|it| voters.contains(it));
-        let dropped = stops.dropped.filter(|it| is_back && it.moves == self.moves(cx));
+        let dropped = stops
+            .dropped
+            .filter(|it| !drops_every_dead_voter() && is_back && it.moves == self.moves(cx));
         let is_dropped = |learner| dropped.is_some_and(|it| it.node == learner);
         membership.step(cx.replicas(self.group), |it| is_dropped(it) || is_ready(it))
     }
@@ -186,6 +195,13 @@ impl RaftGroup {
         let is_witness = |it: &RecoveryResponse| {
             it.testimony == Testimony::SawStop && it.membership.voters == newest.voters
         };
+        let is_witness = |it: &RecoveryResponse| {
+            is_witness(it)
+                || (drops_every_dead_voter()
+                    && it.testimony == Testimony::HasCommitted
+                    && newest.voters.len().is_multiple_of(2)
+                    && it.logged_voters.iter().all(|it| newest.voters.contains(it)))
+        };
         meets_every_quorum(newest, |it| {
             probation.recovery.responses.get(&it).is_some_and(is_witness)
         })
@@ -196,7 +212,12 @@ impl RaftGroup {
     pub(super) fn doubters_of_our_disk(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let (newest, responses) =
             (self.newest_membership(probation), &probation.recovery.responses);
-        let clears_us = |it| responses.get(&it).is_some_and(|it| it.testimony != Testimony::None);
+        let clears_us = |it| {
+            responses.get(&it).is_some_and(|it| {
+                it.testimony == Testimony::SawStop
+                    || (it.testimony == Testimony::HasCommitted && !drops_every_dead_voter())
+            })
+        };
         if !self.is_reduced(newest, cx)
             || !self.may_have_twin(probation, cx)
             || !newest.has_voter(cx.id())
