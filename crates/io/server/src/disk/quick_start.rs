@@ -31,9 +31,10 @@ const PREPARED_LOG_BYTES: u64 = 2 * SHORT_LOG_BYTES;
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The parts of the estimate, in seconds. They were measured on the machine of `docs/performance.md`.
-const FIXED: f64 = 0.5;
-const PER_LOADED_BYTE: f64 = 1.0 / 1e9;
-const PER_LOADED_ROW: f64 = 150e-9;
+/// The first is for the stop, the elections and the clients' return.
+const FIXED: f64 = 1.3;
+const PER_LOADED_BYTE: f64 = 1.0 / 600e6;
+const PER_LOADED_ROW: f64 = 200e-9;
 const PER_LOG_BYTE: f64 = 1.0 / 300e6;
 /// For a byte that is not in the page cache.
 const PER_READ_BYTE: f64 = 1.0 / 500e6;

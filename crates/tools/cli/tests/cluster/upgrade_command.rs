@@ -212,6 +212,18 @@ async fn a_second_run_finishes_after_kills_during_the_switch() {
 }
 
 #[tokio::test]
+async fn a_half_switched_cluster_is_brought_back_beside_a_dead_node() {
+    let mut kore = Kore::start_installed(Kore::options(3)).await;
+    kore.install_everywhere(&kore.release(1));
+    kore.nodes.kill(2);
+    kore.restart_installed(0);
+    let mut command = run_until(&kore, "switching").await;
+    assert_version_rose(&kore).await;
+    kore.restart_installed(2);
+    assert!(soon(command.wait()).await.unwrap().success());
+}
+
+#[tokio::test]
 async fn the_command_outlasts_the_kill_of_a_node() {
     let mut kore = Kore::start_installed(Kore::options(3)).await;
     let load = Load::with_timeout(&kore, TEST_TIMEOUT).await;

@@ -37,6 +37,8 @@ pub struct Remainder {
     pub raises_version: bool,
     /// Whether other nodes have the higher one already, so that the cluster cannot get healthy first.
     pub has_begun: bool,
+    /// Names a node that is not ready, if the upgrade has begun all the same.
+    pub absent: Option<String>,
     /// The estimate of the slowest.
     pub pause: Duration,
 }
@@ -104,14 +106,22 @@ impl Inspection {
         let is_lower =
             |it: &UpgradeStatus| it.running.iter().all(|it| it.cluster_version < version.0);
         let raises_version = pending.values().any(|it| is_lower(it.1));
-        if let Some(why) = self.absent(raises_version.then_some(version)) {
+        let has_version = |found: &Found| match found {
+            Found::Answering(status) => !is_lower(status),
+            Found::Starting(theirs) => *theirs == version,
+            Found::Silent(_) => false,
+        };
+        let has_begun = raises_version && self.0.values().any(has_version);
+        let absent = self.absent(raises_version.then_some(version));
+        if let Some(why) = absent.clone().filter(|_| !has_begun) {
             return Err(Obstacle::Passing(why));
         }
         let pause = pending.values().map(|it| it.1.prepared_pause_ms).max().unwrap_or(0);
         Ok(Some(Remainder {
             release,
             raises_version,
-            has_begun: raises_version && pending.len() < self.0.len(),
+            has_begun,
+            absent,
             nodes: pending.into_keys().collect(),
             pause: Duration::from_millis(pause),
         }))

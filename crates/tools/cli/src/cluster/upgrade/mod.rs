@@ -42,7 +42,7 @@ pub struct Upgrade {
     #[arg(long)]
     yes: bool,
     /// Switch nothing if requests are expected to pause for longer. A library's call waits for 5 s
-    #[arg(long, value_name = "TIME", default_value = "4s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = humantime::parse_duration)]
     max_pause: Duration,
     /// How long to wait for each step
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = humantime::parse_duration)]
@@ -177,6 +177,11 @@ impl Run<'_> {
                 .problems
                 .iter()
                 .any(|it| has_begun && matches!(it.cause, ProblemCause::NoMajority { .. }));
+            if let Some(why) = left.absent.as_ref().filter(|_| !is_down && !self.has_switched) {
+                is_prepared = false;
+                self.wait(why).await?;
+                continue;
+            }
             if !std::mem::replace(&mut has_plan, true) {
                 let pause_ms = is_together.then_some(left.pause.as_millis() as u64);
                 let plan =
