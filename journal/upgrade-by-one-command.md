@@ -3,3 +3,61 @@
 **Each node runs the program that the operator has installed at its own path, within the same process. If the cluster version
 rises, all nodes do so together, after they have shortened their logs and read their checkpoints into the page cache. No code lets two
 versions work together.**
+
+## The problem
+
+[An upgrade stopped all nodes](upgrades-stop-all-nodes.md), by hand. A trial with 2.5 million keys took 11 s, so calls failed. Each node first spent up to 3.5 s
+on transfers of leadership that no peer could take. It then read its checkpoints and up to 2 GiB of log from the device, and verified each twice.
+The goal was no failed call and a pause under 2 s, with 3 GB of rows on each node at 30,000 updates a second.
+
+## The options
+
+| question | chosen | not chosen, and only argued |
+|---|---|---|
+| Who starts the new program? | The node, by `exec`. It keeps its process, so any supervisor works, and its flush record, so no replica waits. | An exit and a restart by systemd add `RestartSec`, and need a supervisor. |
+| Which program? | The file at the node's own path, once that has passed `--check`, and only if it has not changed since. | A path or a file in the request would let an admin of the cluster run any code on the machine. |
+| Where is the upgrade's state? | Nowhere. The command inspects the nodes before each step. | A record in the control group cannot be read while half the nodes have switched. |
+| Who tells the nodes? | The command tells one, and that tells the rest. | A command that tells each could be killed in between, and leave no majority. |
+| How is the log shortened? | Its usual size falls to 32 MiB, under a lease of 10 s. The rules for checkpoints and trimming do the rest, and still keep what a backup or a replica needs. | One checkpoint at the stop would add to the pause. |
+| How does a test get a later release? | It changes one byte in a copy of the program, which has its cluster version in one place. | A flag would be in every release. A second build takes minutes. |
+
+## Measurements
+
+Three nodes of eight shards and the load shared 32 cores and one disk, in a release build without link-time optimisation. The job was `kore bench orders` with 4.5 million
+rows and 2,500 clients, at 30,000 a second. Each node had 3.0 GB of checkpoints. The two builds alternated, three runs each, and both had the command.
+The script is `lab/upgrade.sh` in d26df6cc.
+
+| | before the two changes below | after |
+|---|---|---|
+| failed updates | 0, 0, 0 | 0, 0, 0 |
+| the longest pause of a partition's writes, s | not in the measured time, 2.68, 2.52 | 2.75, 2.38, 2.45 |
+| the slowest update, s | the same, 3.7, 3.2 | 3.6, 3.0, 3.4 |
+| from the switch until the last node is `ready`, s | 2.04, 1.78, 1.70 | 1.72, 1.40, 1.54 |
+| opening the event store, on the slowest node, s | 0.42, 0.43, 0.42 | 0.17, 0.12, 0.14 |
+| the slowest shard's load in the switch, MB/s | 309, 408, 409 | 385, 433, 414 |
+| the same for a node that starts alone, from the page cache | 595, 658, 638 | 761, 724, 782 |
+| the same from the device, which eight shards share | 259, 313, 297 | 316, 389, 337 |
+| time stolen from all cores in a run of 65 s, s | 239, 73, 51 | 275, 93, 71 |
+
+- **Opening the stream partitions on 16 threads** gains 0.3 s. Each takes a few small reads from the device.
+- **Copying each checkpoint block once** loads a fifth faster when a node starts alone, and gains little in the switch. The search for the last whole checkpoint now steps over
+  frames, and they are verified as they load. A damaged one repeats that group's load the old way.
+- The preparation took 7 to 27 s. It halved the log's files, of which the rest are spares. The page cache doubles the rate of loading.
+
+**No call failed, and the pause misses its goal by half a second.** Of the 2.45 s, the stop and the log's recovery take 0.2, the event store 0.1, the rows 0.9, and the
+elections 0.3. The last second passes after the nodes are ready: clients back off for up to 0.2 s, reconnect, and spread their backlog over 0.4 s.
+
+While the nodes start, 2,500 clients dial each of them every 0.1 to 0.2 s. That may be why shards load at half their rate in the switch. So a node that has just raised its
+version now keeps clients' connections waiting for up to 2 s, and serves them as soon as it can. That came after these runs, and its gain is not measured.
+
+## Not built
+
+- Loading beside the old process would take the 0.9 s out of the pause, for twice the memory. It is the only step that would keep the pause from growing with the rows.
+- The log is still read twice, the second time from the page cache. Its spare segments are read too, to look for damage.
+- A shard loads its own groups, so a start uses as many cores as the node has shards. By default that is seven eighths of them, up to 16.
+
+## Wrong guesses
+
+- *Loading is slow because it verifies twice.* A shard already loaded 600 MB a second from the page cache. The device was the limit.
+- *The pause ends when the nodes are ready.* The first estimate said 1.3 s. It now counts the clients' return.
+- *A repeated command can connect first, like any other.* After a kill in the switch, every node may be starting. The tests of kills found that.

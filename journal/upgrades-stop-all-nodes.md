@@ -2,7 +2,7 @@
 
 **A node marks its data directory before it writes anything, and always writes the newest form. The control group's leader raises
 the cluster version before it logs any other change. What is promised is that stored data opens, and CI checks that on archives
-that earlier releases wrote.**
+that earlier releases wrote.** [One command](upgrade-by-one-command.md) now does the stop and the start.
 
 ## The problem
 
