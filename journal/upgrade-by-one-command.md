@@ -60,4 +60,6 @@ version now keeps clients' connections waiting for up to 2 s, and serves them as
 
 - *Loading is slow because it verifies twice.* A shard already loaded 600 MB a second from the page cache. The device was the limit.
 - *The pause ends when the nodes are ready.* The first estimate said 1.3 s. It now counts the clients' return.
+- *`exec` frees the directory's lock.* Not while the node is starting a `--check`, which shares the lock until its own `exec`. A test met that once, and the new program ended with "in use".
+  The node now waits for the check.
 - *A repeated command can connect first, like any other.* After a kill in the switch, every node may be starting. The tests of kills found that.

@@ -54,6 +54,9 @@ impl UpgradeState {
     /// node could not start with it.
     pub async fn inspect(&self) -> Result<Option<Release>, String> {
         let _turn = self.checking.lock().await;
+        if self.ordered.initialized() {
+            return Ok(self.inspected.lock().clone().map(|(_, release)| release));
+        }
         let found = async {
             let file = ProgramFile::installed().map_err(|error| error.to_string())?;
             Ok(if file.is_running() { None } else { Some((file, check().await?)) })
@@ -82,6 +85,12 @@ impl UpgradeState {
 
     pub async fn ordered(&self) -> Switch {
         *self.ordered.wait().await
+    }
+
+    /// Waits for a check that is under way. None begins after an order. A new child shares the
+    /// directory's lock and the ports for a moment, so the next program could find them taken.
+    pub async fn finish_checks(&self) {
+        drop(self.checking.lock().await);
     }
 }
 

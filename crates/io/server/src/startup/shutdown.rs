@@ -55,6 +55,9 @@ pub async fn on_signal(
     if timeout(RECORD_TIMEOUT, node.stopped.notified()).await.is_err() {
         warn!("the disk did not record the stop in time");
     }
+    if switch.is_some() {
+        node.upgrade.finish_checks().await;
+    }
     // The next program would not know of a SIGTERM that has come meanwhile.
     if switch.is_none() || signal.recv().now_or_never().is_some() {
         return Ok(());

@@ -172,6 +172,31 @@ async fn an_order_that_has_reached_one_node_switches_all() {
     assert_version_rose(&kore).await;
 }
 
+/// A check is a child, which at first shares the node's lock and ports.
+#[tokio::test]
+async fn a_node_switches_only_once_its_check_has_ended() {
+    let kore = Kore::start_installed(Kore::options(1)).await;
+    let (map, dir) = (kore.client.map(), kore.nodes.dir());
+    let script = format!(
+        r#"#!/bin/sh
+        case "$*" in *--check) touch {0}/checks; sleep 2; rm {0}/checks;; *) test -e {0}/checks && exit 1;; esac
+        exec {BINARY} "$@""#,
+        dir.display()
+    );
+    let write = r#"printf %s "$1" > "$0" && chmod +x "$0""#;
+    finish(Command::new("sh").args(["-c", write]).arg(dir.join("slow")).arg(script)).text();
+    kore.install(0, &dir.join("slow"));
+    let inspect = || kore.client.upgrade_step(&map, NodeId(1), UpgradeRequest::default());
+    let release = inspect().await.unwrap().running;
+    let switch = async {
+        until("it checks again", async || dir.join("checks").exists()).await;
+        let request = UpgradeRequest { step: UpgradeStep::Switch.into(), release };
+        kore.client.upgrade_step(&map, NodeId(1), request).await
+    };
+    _ = tokio::join!(inspect(), switch);
+    until("it is ready again", async || count_in_logs(&kore, " ready") == [3]).await;
+}
+
 /// Kills the command, and these nodes, once it has said `step`. They come back with the new release.
 async fn survives_kills_at(step: &str, killed: &[usize]) {
     let mut kore = Kore::start_installed(Kore::options(3)).await;
