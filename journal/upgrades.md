@@ -41,7 +41,7 @@ frames and files, and packed locks.
 In CI the old release is the same program with `--max-cluster-version 1`. It cannot show that nothing new is written, since
 it could decode that. So the tests were also run with a program that cannot. It was built from the commit that added this
 entry, with escrow (`de2286e`) and its check in `Job::new` reverted, `PartitionCommand::Cut` removed, and
-`ClusterVersion::LATEST` set to 1. Both tests passed on their first run with it.
+`ClusterVersion::latest()` set to 1. Both tests passed on their first run with it.
 
 ## What is not covered
 

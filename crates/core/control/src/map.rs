@@ -217,13 +217,13 @@ impl ClusterMap {
             node_keys: NodeKeys::default(),
             tier: None,
             tears: Tears::default(),
-            cluster_version: ClusterVersion::LATEST,
-            target_cluster_version: ClusterVersion::LATEST,
-            first_cluster_version: ClusterVersion::LATEST,
+            cluster_version: ClusterVersion::latest(),
+            target_cluster_version: ClusterVersion::latest(),
+            first_cluster_version: ClusterVersion::latest(),
         };
         map.control = Placement::new(map.interleave(&map.ring).into_iter().take(voters).collect());
         map.place_when_ready();
-        map.founded_at(ClusterVersion::LATEST)
+        map.founded_at(ClusterVersion::latest())
     }
 
     /// Rebuilds the cluster's first map, from which the control group's log starts.

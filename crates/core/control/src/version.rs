@@ -1,8 +1,8 @@
 //! The cluster version, which says which release's records the cluster's disks may hold. See
 //! `journal/upgrades-stop-all-nodes.md`.
 //!
-//! - An upgrade stops all nodes. Each cluster version has its own peer protocol, so the nodes that
-//!   talk to each other all have the same [`ClusterVersion::LATEST`].
+//! - All nodes switch to a higher version together. Each cluster version has its own peer protocol, so the nodes that
+//!   talk to each other all have the same [`ClusterVersion::latest`].
 //! - A node marks its data directory with that before it writes anything, and then writes only the
 //!   newest form of each record. Nothing waits for the map.
 //! - The control group's leader logs a [`MetadataChange::Upgrade`] before any other change. So the
@@ -17,6 +17,10 @@ use serde::{Deserialize, Serialize};
 use crate::ClusterMap;
 #[cfg(doc)]
 use crate::MetadataChange;
+
+/// The last byte is [`ClusterVersion::latest`]. A program has it in this one place, so the tests of
+/// upgrades can make the next release from a copy of the file, and need no switch in the code.
+static STAMP: [u8; 22] = *b"Kore cluster version:\x08";
 
 /// A set of formats and features, like Kafka's `metadata.version`. Each includes the earlier ones.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,8 +55,14 @@ impl ClusterVersion {
     const WAS_UNHASHED: Self = Self(7);
     /// Nodes record in the tier's store where their disks run.
     pub const TIER_PLACES: Self = Self(7);
+    /// A node can switch to the program that is installed in its place.
+    pub const SWITCHING: Self = Self(8);
+
     /// The version that this build writes.
-    pub const LATEST: Self = Self(8);
+    pub fn latest() -> Self {
+        let [.., version] = *std::hint::black_box(&STAMP);
+        Self(version.into())
+    }
 
     /// Migrates a catalog of this version, in an upgrade or a restore.
     pub fn migrate(self, catalog: &mut Catalog, to: Self) {
@@ -197,8 +207,8 @@ mod tests {
     fn an_upgrade_takes_effect_at_once_and_never_lowers_the_version() {
         let mut map = restarted();
         apply(&mut map, RecordLiveness(vec![(NodeId(3), Some(Timestamp(1)))])).unwrap();
-        apply(&mut map, MetadataChange::Upgrade(ClusterVersion::LATEST)).unwrap();
-        assert_eq!(map.cluster_version, ClusterVersion::LATEST);
+        apply(&mut map, MetadataChange::Upgrade(ClusterVersion::latest())).unwrap();
+        assert_eq!(map.cluster_version, ClusterVersion::latest());
         let upgraded = map.clone();
         apply(&mut map, MetadataChange::Upgrade(NEW)).unwrap();
         assert_eq!(map, upgraded);

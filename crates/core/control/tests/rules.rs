@@ -405,7 +405,7 @@ fn an_upgrade_assumes_nothing_of_where_an_earlier_release_put_keys() {
         id
     };
     let old = hashed(&mut map, "old");
-    apply(&mut map, MetadataChange::Upgrade(kore_control::ClusterVersion::LATEST)).unwrap();
+    apply(&mut map, MetadataChange::Upgrade(kore_control::ClusterVersion::latest())).unwrap();
     let new = hashed(&mut map, "new");
     assert_eq!([old, new].map(|it| map.catalog.knows_places_of(it, b"key")), [false, true]);
 }

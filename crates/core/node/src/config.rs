@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Incarnation, WalPosition};
 
+/// The most that a log's usual size is after [`crate::Input::RestartsSoon`].
+pub const SHORT_LOG_BYTES: u64 = 32 << 20;
+
 /// The period of [`crate::Input::Tick`], and so the resolution of a worker's timers.
 pub const TICK: Duration = Duration::from_millis(10);
 

@@ -313,6 +313,8 @@ impl Context<'_> {
     /// How many bytes of log to keep while nobody is behind, for a group with rows of this size.
     pub fn usual_log_bytes(&self, row_bytes: u64) -> f64 {
         let bytes = self.state.config.usual_log_bytes.max(LOG_BYTES_PER_ROW_BYTE * row_bytes);
+        let short = crate::SHORT_LOG_BYTES.min(self.state.config.usual_log_bytes / 4);
+        let bytes = if self.state.limits.restarts_soon { short } else { bytes };
         self.log_budget().min(bytes as f64)
     }
 

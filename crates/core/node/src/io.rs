@@ -157,6 +157,8 @@ pub enum Input {
     Bulk { link: crate::LinkReport, limit: Option<u64> },
     /// Tells the system worker that the grantor knew of no promotion at some time after this instant.
     GrantSiteLease { as_of: Instant, grantor: Box<kore_control::Grantor> },
+    /// Tells every worker to keep the next start short, at the cost of more writing, or to stop that.
+    RestartsSoon(bool),
     /// Tells every worker that the process will soon end. Its groups transfer their leadership
     /// where they can, and do not take it back.
     Stopping,

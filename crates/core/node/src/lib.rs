@@ -55,7 +55,7 @@ mod wal;
 mod worker;
 
 pub use bulk::{BulkQueue, BulkRate, LinkTraffic, Turn};
-pub use config::{Boot, DiskState, FlushRecord, NodeConfig, TICK, WorkerId};
+pub use config::{Boot, DiskState, FlushRecord, NodeConfig, SHORT_LOG_BYTES, TICK, WorkerId};
 pub use corrupt::Corrupt;
 pub use envelope::Envelope;
 pub use epochs::{Epoch, EpochOrder, Epochs, Incarnation};

@@ -140,6 +140,7 @@ impl Worker {
             }
             Input::RewriteRoom(room) => self.state.limits.rewrite_room = *room,
             Input::AcceptedBefore(epoch) => _ = self.state.disk.accepted_before.insert(*epoch),
+            Input::RestartsSoon(is_so) => self.state.limits.restarts_soon = *is_so,
             Input::Stopping => self.state.is_stopping = true,
             Input::LogGrew { bytes, end } => self.state.wal.note_growth(*bytes, *end),
             Input::Local(envelope) => {

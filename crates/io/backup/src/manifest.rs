@@ -219,7 +219,7 @@ pub(crate) fn unseal<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T,
 }
 
 pub(crate) fn check_version(name: &str, version: ClusterVersion) -> Result<(), Error> {
-    match version > ClusterVersion::LATEST {
+    match version > ClusterVersion::latest() {
         true => Err(Error::TooNew { backup: name.into(), version: version.0 }),
         false => Ok(()),
     }

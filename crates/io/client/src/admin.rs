@@ -389,6 +389,16 @@ impl Client {
         GrpcClient::ask(node, timeout, |it| it.trust_disk(original_is_gone)).await
     }
 
+    /// Has a member take one step of an upgrade. `kore cluster upgrade` takes them all, in a safe order.
+    pub async fn upgrade_step(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+        request: kore_wire::pb::UpgradeRequest,
+    ) -> Result<kore_wire::pb::UpgradeStatus, Error> {
+        GrpcClient::ask(self.driver.member(map, node), self.timeout, |it| it.upgrade(request)).await
+    }
+
     /// Proposes any metadata change. The methods above that create, drop or set something use this.
     pub async fn alter_cluster(&self, proposal: MetadataProposal, timeout: Duration) -> Response {
         self.driver.run(ClientTask::AlterCluster(proposal), timeout).await

@@ -126,6 +126,8 @@ pub enum Error {
     Tier(kore_objects::OpenError),
     #[error("{0}")]
     TierFlags(String),
+    #[error("cannot run the installed program: {0}")]
+    Switch(io::Error),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error("cannot listen for signals: {0}")]

@@ -52,15 +52,18 @@ pub use cluster::node_info::Awaited;
 use error::halt;
 pub use error::{Error, IdentityMismatch};
 pub use metrics::exposition;
+pub use shared::upgrade::Release;
 pub use startup::flags::{LogFormat, ServeArgs};
-pub use startup::orders::{Membership, OrderError, awaited_at, init_cluster, replace_member};
-pub use startup::run;
+pub use startup::orders::{
+    Membership, OrderError, awaited_at, init_cluster, replace_member, version_at,
+};
+pub use startup::{check, run};
 
 /// The formats that the server itself decodes, exported for tests and for `kore restore`.
 pub mod formats {
     pub use crate::api::parse_http;
     pub use crate::peer::handshake::{
-        ConnectionPurpose, DialerInfo, Hello, HelloResponse, MAGIC as PEER_MAGIC,
+        ConnectionPurpose, DialerInfo, Hello, HelloResponse, magic as peer_magic,
     };
     pub use crate::shared::peer_frames::{FrameReader, put as put_frame};
     pub use crate::startup::frozen_identity::Identity as FrozenIdentity;

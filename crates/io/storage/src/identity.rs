@@ -2,8 +2,10 @@
 //!
 //! Its contents are opaque here. See `journal/identity.md`.
 
+use std::path::Path;
+
 use crate::disk::directory_of;
-use crate::{Disk, Error, Result, checkpoints, events, mirrored};
+use crate::{Disk, Error, Result, checkpoints, checksummed, events, mirrored};
 
 const PATH: &str = "identity";
 /// An empty file that marks a directory whose restore has not finished.
@@ -24,6 +26,18 @@ pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
 /// [`crate::Error::Corrupt`] or [`crate::Error::Unreadable`].
 pub fn read(disk: &dyn Disk) -> Result<Option<Vec<u8>>> {
     mirrored::read(disk, PATH)
+}
+
+/// Like [`read`], for a directory that another process has locked. It repairs nothing, and passes
+/// over a copy that it cannot read.
+pub fn peek(directory: &Path) -> Result<Option<Vec<u8>>> {
+    for name in [PATH, &mirrored::mirror_path(PATH)] {
+        let encoded = std::fs::read(directory.join(name)).unwrap_or_default();
+        if let Some(bytes) = checksummed::decode(name, &encoded)? {
+            return Ok(Some(bytes.into()));
+        }
+    }
+    Ok(None)
 }
 
 /// Durably marks the directory, so that no node takes a new identity in it.

@@ -40,7 +40,7 @@ impl Golden {
         } else if !self.lines.is_superset(&old.lines) {
             Err(format!("a layout has changed: use a new variant instead, or raise {constant}"))
         } else if self.cluster_version == old.cluster_version {
-            Err("something is new: raise ClusterVersion::LATEST".into())
+            Err("something is new: raise ClusterVersion::latest".into())
         } else {
             Ok(())
         }

@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use kore_backup::protocol::{NodeRequest, NodeResponse};
 use kore_control::{ClusterVersion, MetadataProposal, frozen};
-use kore_server::formats::{FrozenIdentity, Hello, HelloResponse, Identity, PEER_MAGIC};
+use kore_server::formats::{FrozenIdentity, Hello, HelloResponse, Identity, peer_magic};
 
 use self::golden::Golden;
 use self::trace::Tracer;
@@ -48,12 +48,12 @@ impl Format {
         peers.lines.insert(samples::frame());
         [
             Self::new("disk.txt", "FORMAT in checksummed.rs", kore_storage::FORMAT, disk),
-            Self::new("peers.txt", "ClusterVersion::LATEST", PEER_MAGIC[4].into(), peers),
+            Self::new("peers.txt", "ClusterVersion::latest", peer_magic()[4].into(), peers),
         ]
     }
 
     fn new(file: &'static str, constant: &'static str, format: u32, tracer: Tracer) -> Self {
-        let (cluster_version, lines) = (ClusterVersion::LATEST.0, tracer.lines);
+        let (cluster_version, lines) = (ClusterVersion::latest().0, tracer.lines);
         Self { file, constant, current: Golden { format, cluster_version, lines } }
     }
 

@@ -58,13 +58,13 @@ pub fn seeds() -> Vec<Vec<u8>> {
         json!({"after": after(10), "file": {"node": 1, "objects": []}, "delta": [], "streams": []});
     let metadata = json!({"catalog": catalog, "last_name_id": 0, "users": users});
     let base = json!({
-        "name": "1-base", "cluster": 1, "cluster_version": ClusterVersion::LATEST, "taken": 10,
+        "name": "1-base", "cluster": 1, "cluster_version": ClusterVersion::latest(), "taken": 10,
         "settings": settings, "catalog": catalog, "last_name_id": 0, "users": users,
         "partitions": [group], "log_start": {"series": 1, "from": 0},
     });
     let point = |taken: u64| {
         json!({
-            "cluster": 1, "cluster_version": ClusterVersion::LATEST, "series": 1, "id": taken,
+            "cluster": 1, "cluster_version": ClusterVersion::latest(), "series": 1, "id": taken,
             "taken": taken, "previous": taken - 10, "time": TimeOrigin::default(),
             "fence": {"Raise": 1}, "is_final": true, "metadata": "METADATA",
             "groups": [{"after": after(taken - 15), "slices": ["METADATA"]}],

@@ -90,7 +90,7 @@ impl Shape {
                 id_window: FOR_EVER,
                 ..ClusterSettings::default()
             },
-            cluster_version: ClusterVersion::LATEST,
+            cluster_version: ClusterVersion::latest(),
             initial_nodes: nodes,
             clients: 1,
             tick: TICK,

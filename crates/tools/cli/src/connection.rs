@@ -60,10 +60,14 @@ impl Connection {
         servers.or_else(discovery::find).unwrap_or_else(|| vec![LONE_NODE.into()])
     }
 
+    /// For the questions that a node answers before it serves.
+    pub fn connector(&self) -> Connector {
+        self.ca.as_ref().and_then(|ca| Connector::trusting(ca).ok()).unwrap_or_default()
+    }
+
     /// Those of these nodes that run with an empty directory, and what each waits for.
     pub async fn empty_nodes(&self, addresses: &[String]) -> Vec<(String, Awaited)> {
-        let connector = self.ca.as_ref().and_then(|ca| Connector::trusting(ca).ok());
-        let connector = connector.unwrap_or_default();
+        let connector = self.connector();
         let ask =
             async |it: &String| Some((it.clone(), kore_server::awaited_at(&connector, it).await?));
         join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect()

@@ -1,6 +1,6 @@
 //! `kore serve`: one node, in this process.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr, stdout};
 
 use kore_server::{LogFormat, ServeArgs};
 use tracing_subscriber::EnvFilter;
@@ -11,6 +11,10 @@ use crate::kernel;
 /// Exits after a planned stop, and returns only if the node cannot start. `KORE_LOG` sets how much
 /// it logs.
 pub fn run(args: ServeArgs) -> Result<(), Failure> {
+    if args.check {
+        let release = kore_server::check(args).map_err(|it| Failure::new(Kind::Failed, it))?;
+        return Ok(writeln!(stdout(), "{}", serde_json::json!(release))?);
+    }
     let asked = std::env::var("KORE_LOG").ok().filter(|it| EnvFilter::try_new(it).is_ok());
     // `h2` warns of each odd frame, and anybody who can reach the port can send those.
     let filter = EnvFilter::new(format!("h2=error,{}", asked.as_deref().unwrap_or("info")));

@@ -58,6 +58,8 @@ const SLICES_WHEN_STALLED: usize = 8;
 /// A node that is short of disk rewrites a file at once if that would free a tenth of the state's
 /// size, and this much more.
 const WASTE_BYTES_MIN: usize = 16 << 10;
+/// A node that restarts soon does so for a quarter of the state's size, and this many slices more.
+const START_WASTE_SLICES: usize = 16;
 /// A drop of segments pads the base by up to a sector, which is this fraction of a usual slice.
 const DROPS_PER_SLICE: usize = 64;
 /// How long a file is kept from being rewritten after a peer or a backup has asked for it.
@@ -318,9 +320,13 @@ impl CheckpointScheduler {
         is_fetched || is_kept || cx.now.instant < self.pinned_until || self.cut.is_some()
     }
 
-    /// Whether the node is short of disk or the file too large for a peer, and a rewrite would help.
+    /// Whether the node is short of disk, or the file too large for a peer or a quick start, and a
+    /// rewrite would help.
     fn wastes_scarce_room(&self, state: &RaftGroupState, cx: &Context) -> bool {
-        (cx.is_disk_scarce() || self.is_too_large_for_peer)
+        let slack = state.bytes() / 4 + START_WASTE_SLICES * cx.state.config.slice_bytes;
+        let delays_start = cx.state.limits.restarts_soon
+            && self.plain_bytes(state) > self.overhead + state.bytes() + slack;
+        (cx.is_disk_scarce() || self.is_too_large_for_peer || delays_start)
             && self.may_rewrite(cx)
             && self.is_wasteful(state)
     }

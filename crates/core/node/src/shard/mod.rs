@@ -354,6 +354,7 @@ impl Shard {
             | Input::PacketLoss { .. }
             | Input::Bulk { .. }
             | Input::GrantSiteLease { .. }
+            | Input::RestartsSoon(_)
             | Input::Stopping
             | Input::Stop
             | Input::AcceptClocks { .. }

@@ -16,6 +16,8 @@ pub(crate) struct Limits {
     pub rewrite_room: RewriteRoom,
     /// See [`crate::Input::LogLimit`].
     pub log_bytes: u64,
+    /// See [`crate::Input::RestartsSoon`].
+    pub restarts_soon: bool,
     pub memory: MemoryBudget,
     /// The nodes that are near a limit, this one included.
     pub near_limit: BTreeMap<NodeId, Pressure>,
@@ -30,6 +32,7 @@ impl Limits {
             is_at_disk_limit: false,
             rewrite_room: RewriteRoom::Ample,
             log_bytes: config.log_bytes,
+            restarts_soon: false,
             memory: MemoryBudget::new(MemoryRoom::UNLIMITED, config.shards),
             near_limit: BTreeMap::new(),
             full_streams: BTreeSet::new(),

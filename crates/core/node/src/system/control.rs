@@ -384,9 +384,9 @@ impl ControlReplica {
     fn upgrade(&mut self, cx: &mut Context) {
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
         let version = self.map.cluster_version.min(cx.state.map.cluster_version);
-        if version < ClusterVersion::LATEST && self.upgraded != replica.term() {
+        if version < ClusterVersion::latest() && self.upgraded != replica.term() {
             self.upgraded = replica.term();
-            let change = MetadataChange::Upgrade(ClusterVersion::LATEST);
+            let change = MetadataChange::Upgrade(ClusterVersion::latest());
             propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
         }
     }

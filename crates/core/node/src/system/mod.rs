@@ -386,6 +386,7 @@ impl SystemWorker {
             | Input::MemoryRoom(_)
             | Input::RewriteRoom(_)
             | Input::AcceptedBefore(_)
+            | Input::RestartsSoon(_)
             | Input::Stopping => {}
             Input::CheckpointWritten { .. }
             | Input::CheckpointRefused { .. }

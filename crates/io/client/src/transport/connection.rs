@@ -170,6 +170,14 @@ impl GrpcClient {
         self.received(response).map(|it| !it.refused)
     }
 
+    pub async fn upgrade(
+        mut self,
+        request: pb::UpgradeRequest,
+    ) -> Result<pb::UpgradeStatus, Error> {
+        let status = self.grpc.upgrade(request).await;
+        self.received(status)
+    }
+
     pub async fn backup(mut self, body: Bytes) -> Result<Bytes, Error> {
         let response = self.grpc.backup(pb::BackupMessage { body }).await;
         self.received(response).map(|response| response.body)

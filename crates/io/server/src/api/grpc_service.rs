@@ -10,6 +10,7 @@ use futures::stream::BoxStream;
 use kore_control::{Permission, RebuildOrder, Right};
 use kore_model::{Invalid, NotAttempted, RaftGroupId, Response};
 use kore_node::{Input, WorkerId};
+use kore_wire::pb::UpgradeStep;
 use kore_wire::pb::kore_server::Kore;
 use kore_wire::status::{to_result, to_status};
 use kore_wire::{AlterCluster, Call, CallResponse, Fetch, GroupCall, Page, Push, TailRequest, pb};
@@ -285,6 +286,26 @@ impl Kore for GrpcService {
         is_accepted.changed().await.expect("the node has the sender");
         let refused = !*is_accepted.borrow();
         reply(pb::AcceptClocksResponse { refused })
+    }
+
+    async fn upgrade(&self, request: Request<pb::UpgradeRequest>) -> Reply<pb::UpgradeStatus> {
+        let refuse = |why| to_status(Invalid::Malformed(why).into());
+        let pb::UpgradeRequest { step, release } = request.get_ref().clone();
+        let step = UpgradeStep::try_from(step).map_err(|error| refuse(error.to_string()))?;
+        let action = match step {
+            UpgradeStep::Inspect => return reply(self.0.inspect_program().await),
+            UpgradeStep::Prepare if self.0.quick_start.is_active() => None,
+            UpgradeStep::Prepare => Some("prepare for the installed program"),
+            UpgradeStep::Restart => Some("restart with the installed program"),
+            UpgradeStep::Switch => Some("switch all nodes to their installed programs"),
+        };
+        let release = release.unwrap_or_default().into();
+        if let Some(action) = action {
+            let confirm = || self.0.node.upgrade.confirm(&release).map_err(Invalid::Malformed);
+            self.audited_attempt(&request, Permission::cluster(Right::Admin), action, confirm)
+                .await?;
+        }
+        reply(self.0.take_upgrade_step(step, release).await.map_err(refuse)?)
     }
 
     async fn backup(&self, request: Request<pb::BackupMessage>) -> Reply<pb::BackupMessage> {

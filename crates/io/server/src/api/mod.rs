@@ -42,6 +42,7 @@ mod pipeline;
 mod sizes;
 mod snapshots;
 mod status;
+mod upgrade;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -73,6 +74,7 @@ use self::key_claims::KeyClaims;
 use self::lag::LagCache;
 use self::snapshots::SnapshotService;
 use crate::disk::gauges::ResourceGauges;
+use crate::disk::quick_start::QuickStart;
 use crate::fanout::Fanout;
 use crate::os::clock;
 use crate::os::sockets::DescriptorLimit;
@@ -113,6 +115,7 @@ pub struct Api {
     key_claims: Arc<KeyClaims>,
     backups: BackupService,
     snapshots: Arc<SnapshotService>,
+    quick_start: Arc<QuickStart>,
 }
 
 /// A request's share of [`TASK_BYTES_MAX`], which is released when this is dropped.
@@ -167,6 +170,7 @@ impl Api {
             lags,
             key_claims,
             backups: BackupService::default(),
+            quick_start: Arc::default(),
         })
     }
 

@@ -9,6 +9,7 @@ pub mod flusher;
 pub mod gauges;
 mod log_reserve;
 pub mod maintenance;
+pub mod quick_start;
 pub mod quotas;
 pub mod retention;
 pub mod rewrite_room;

@@ -127,7 +127,7 @@ impl NativeListener {
         let Some((mut socket, first)) = opened? else { return Ok(()) };
         if socket.node_key().is_some_and(|key| self.is_revoked(key)) {
             self.security.audit_refusal(from, Protocol::Peer, "the caller's node was removed");
-            if first == handshake::MAGIC[0] {
+            if first == handshake::magic()[0] {
                 handshake::read_hello(&mut socket).await?;
                 handshake::respond(&mut socket, &HelloResponse::Revoked).await?;
             }
@@ -137,7 +137,7 @@ impl NativeListener {
             let waiting = self.callers.waiting().filter(|_| self.saved_map.get().is_none());
             return handshake::answer_awaited(&mut socket, waiting.map(|it| it.awaited)).await;
         }
-        if first == handshake::MAGIC[0] {
+        if first == handshake::magic()[0] {
             if self.security.is_on() && !socket.is_from_node() {
                 let why = "the caller has no node's certificate";
                 self.security.audit_refusal(from, Protocol::Peer, why);

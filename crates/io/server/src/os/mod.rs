@@ -7,6 +7,7 @@ pub mod keepalives;
 pub mod machine;
 pub mod machine_id;
 pub mod poller;
+pub mod program;
 pub mod restart;
 pub mod sockets;
 pub mod threads;

@@ -21,6 +21,7 @@ use crate::os::clock;
 use crate::shared::inbox::RequestCost;
 use crate::shared::node::Node;
 use crate::shared::peer_frames::{FrameReader, malformed};
+use crate::shared::upgrade::Switch;
 
 /// How long an admission may take. It is well within the caller's timeout, and the caller retries.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -98,6 +99,17 @@ pub async fn serve(
             } else {
                 HelloResponse::OtherNode
             }
+        }
+        (Hello::Switch(cluster, release), peers) => {
+            if let Some(Peers { node, .. }) =
+                peers.filter(|it| it.node.view.map().cluster == cluster)
+            {
+                match node.upgrade.confirm(&release) {
+                    Ok(()) => node.upgrade.order(Switch::Together),
+                    Err(why) => warn!("not switching with the other nodes: {why}"),
+                }
+            }
+            return Ok(());
         }
         (Hello::Relay(cluster, to), Some(peers)) => {
             return super::detour::relay(socket, cluster, to, &peers.node).await;

@@ -1,5 +1,5 @@
 //! The handshake of a connection between nodes: one [`Hello`] and one [`HelloResponse`], each after
-//! [`MAGIC`].
+//! [`magic`].
 //!
 //! On a system worker's connection the accepting side sends nothing after its response, so the
 //! dialer never has unread bytes. A process that died with some would reset the connection, and its
@@ -22,12 +22,11 @@ use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
 use crate::security::Security;
 use crate::shared::peer_connection::PeerLane;
 use crate::shared::peer_frames::{self, FrameReader, malformed};
+use crate::shared::upgrade::Release;
 
-/// The version of the peer protocol. It rises with the cluster version, so no node is ever sent a
-/// record that it cannot read.
-const VERSION: u8 = ClusterVersion::LATEST.0 as u8 + 2;
-/// Every version opens with these five bytes and a frame. No HTTP request starts with a `K`.
-pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
+/// The version of the peer protocol is this much above the cluster version. It rises with that, so no
+/// node is ever sent a record that it cannot read.
+const VERSION_OFFSET: u8 = 2;
 /// Opens a connection on which anybody may ask what an empty node waits for. It needs no node's
 /// certificate and no login, since such a node has no users.
 pub const AWAITED_QUESTION: u8 = b'?';
@@ -55,6 +54,8 @@ pub enum Hello {
     Relay(ClusterId, NodeId),
     /// Asks what the running node with this disk could restore a peer from.
     GetCopies(DiskId),
+    /// Passes on an operator's order that all nodes switch to this release. It gets no response.
+    Switch(ClusterId, Release),
 }
 
 /// An operator's order to an empty node. It lapses unless it is repeated.
@@ -143,15 +144,40 @@ pub struct GroupCopy {
 /// The error for a peer that speaks this version of the protocol.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the other node speaks version {0} of the peer protocol, and this one only version {VERSION}; \
-     run the same release of Kore on both"
+    "the other node speaks version {0} of the peer protocol, and this one only version {ours}; \
+     run the same release of Kore on both",
+    ours = version()
 )]
 struct OtherVersion(u8);
+
+fn version() -> u8 {
+    ClusterVersion::latest().0 as u8 + VERSION_OFFSET
+}
+
+/// Every version opens with these five bytes and a frame. No HTTP request starts with a `K`.
+pub fn magic() -> [u8; 5] {
+    [b'K', b'O', b'R', b'E', version()]
+}
+
+/// The cluster version of the member's process at the address, even if that has yet to serve. It is
+/// `None` for an empty node of this release.
+pub async fn ask_version(
+    connector: &Connector,
+    address: &str,
+) -> io::Result<Option<ClusterVersion>> {
+    match ask_awaited(connector, address).await {
+        Ok(awaited) => Ok(awaited.is_none().then(ClusterVersion::latest)),
+        Err(error) => {
+            let OtherVersion(theirs) = error.downcast()?;
+            Ok(Some(ClusterVersion(theirs.saturating_sub(VERSION_OFFSET).into())))
+        }
+    }
+}
 
 /// Whether a node answers at the address, with an earlier version of the protocol.
 pub async fn runs_earlier_release(security: &Security, address: &str) -> bool {
     let Err(error) = dial(security, address, &Hello::GetNodeInfo).await else { return false };
-    matches!(error.downcast(), Ok(OtherVersion(version)) if version < VERSION)
+    matches!(error.downcast(), Ok(OtherVersion(theirs)) if theirs < version())
 }
 
 /// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if
@@ -233,23 +259,23 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
 
 async fn send(socket: &mut MaybeTlsStream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).expect("a handshake can be encoded");
-    let mut bytes = MAGIC.to_vec();
+    let mut bytes = magic().to_vec();
     peer_frames::put(&mut bytes, |out| out.extend(body));
     socket.write_all(&bytes).await
 }
 
 /// Reads no further than the message, because envelopes may follow it.
 async fn receive<T: DeserializeOwned>(socket: &mut MaybeTlsStream, limit: usize) -> io::Result<T> {
-    let mut magic = [0; MAGIC.len()];
+    let mut magic = [0; 5];
     socket.read_exact(&mut magic).await?;
-    let [b'K', b'O', b'R', b'E', version] = magic else {
+    let [b'K', b'O', b'R', b'E', theirs] = magic else {
         return Err(malformed("the other side is not a Kore node"));
     };
     let mut frames = FrameReader::new(limit);
     while frames.fill(&mut socket.take(frames.missing() as u64)).await? {
         if let Some(body) = frames.take()? {
-            if version != VERSION {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, OtherVersion(version)));
+            if theirs != version() {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, OtherVersion(theirs)));
             }
             return postcard::from_bytes(body).map_err(malformed);
         }

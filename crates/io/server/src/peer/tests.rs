@@ -417,11 +417,11 @@ async fn nodes_of_two_versions_each_name_both() {
             .await
             .unwrap_err();
     let message = error.to_string();
-    let ours = format!("only version {}", handshake::MAGIC[4]);
+    let ours = format!("only version {}", handshake::magic()[4]);
     assert!(message.contains("version 1 ") && message.contains(&ours), "{message}");
-    let mut reply = [0; handshake::MAGIC.len()];
+    let mut reply = [0; 5];
     older.read_exact(&mut reply).await.unwrap();
-    assert_eq!(reply, handshake::MAGIC);
+    assert_eq!(reply, handshake::magic());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,4 +14,5 @@ pub mod peer_frames;
 pub mod response_queue;
 pub mod responses;
 pub mod staging_limit;
+pub mod upgrade;
 pub mod withheld;

@@ -13,7 +13,7 @@ use kore_model::{
     Term, TierCommand,
 };
 use kore_node::{Input, Job, NodeConfig, WorkerId};
-use kore_storage::{Checkpoints, EventStore};
+use kore_storage::{Checkpoints, EventStore, WalReader};
 use kore_wire::ClusterDescription;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
@@ -25,6 +25,7 @@ use super::load::NodeLoad;
 use super::network_delay::NetworkDelay;
 use super::responses::ReplyTo;
 use super::staging_limit::StagingLimit;
+use super::upgrade::UpgradeState;
 use super::withheld::WithheldOffsets;
 use crate::cluster::hot_partitions::HotPartitions;
 use crate::cluster::shares::NodeShares;
@@ -81,6 +82,8 @@ pub struct Node {
     pub has_moved: AtomicBool,
     pub flush_record: Option<Arc<FlushRecordFile>>,
     pub network_delay: NetworkDelay,
+    pub log: Option<WalReader>,
+    pub upgrade: UpgradeState,
 }
 
 impl Node {
@@ -129,6 +132,8 @@ impl Node {
             clocks_accepted: watch::Sender::new(false),
             has_moved: false.into(),
             flush_record: None,
+            log: None,
+            upgrade: UpgradeState::default(),
             network_delay: NetworkDelay::default(),
         })
     }
@@ -136,6 +141,11 @@ impl Node {
     /// The lowest share among the Raft groups that this node leads.
     pub fn own_share(&self) -> Share {
         self.shares.lowest(clock::instant(), |it| self.view.leader(it.into()) == Some(self.id))
+    }
+
+    /// About how much of the write-ahead log a start would replay.
+    pub fn log_bytes(&self) -> u64 {
+        self.log.as_ref().map_or(0, WalReader::bytes)
     }
 
     pub fn group_of(&self, partition: PartitionId) -> GroupId {

@@ -48,6 +48,11 @@ pub struct ServeArgs {
     #[arg(long, value_name = "FILE")]
     #[serde(skip)]
     pub config: Option<PathBuf>,
+    /// Only check the flags, the certificates and the data directory's identity, and print this
+    /// release as JSON. The node may be running
+    #[arg(long)]
+    #[serde(skip)]
+    pub check: bool,
     /// Where to listen, for clients and peers alike [default: 127.0.0.1:7420]
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<String>,

@@ -42,7 +42,7 @@ impl ClusterMembership {
     pub fn new(node: NodeId, map: ClusterMap) -> Self {
         let is_single_node = map.members.len() == 1 && map.is_formed();
         let revoked_keys = map.node_keys.only_revoked();
-        Self { node, min_version: ClusterVersion::LATEST, is_single_node, map, revoked_keys }
+        Self { node, min_version: ClusterVersion::latest(), is_single_node, map, revoked_keys }
     }
 }
 

@@ -33,6 +33,7 @@ use kore_node::{DiskState, Incarnation, NodeConfig, Worker};
 use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, RealDisk, Wal, WalConfig, WalHealth,
 };
+use kore_tls::NodeCertificates;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -56,6 +57,7 @@ use crate::shared::load::NodeLoad;
 use crate::shared::network_delay::NetworkDelay;
 use crate::shared::node::Node;
 use crate::shared::pacing;
+use crate::shared::upgrade::Release;
 use crate::tier::DiskPlace;
 
 /// The cache of recent Raft entries, for all shards together: about a second at full load. It is
@@ -125,8 +127,30 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     stopped
 }
 
+/// Makes those checks of a start that need no port and no lock, and changes nothing.
+pub fn check(args: ServeArgs) -> Result<Release, Error> {
+    let options = args.resolve()?;
+    if let Some(dir) = options.security().certs {
+        NodeCertificates::load(dir)?;
+    }
+    let saved = kore_storage::identity::peek(&options.data_dir)?;
+    let saved = saved.map(|bytes| Identity::decode(&bytes)).transpose()?;
+    saved.and_then(|it| it.membership).map_or(Ok(()), |it| check_membership(&it, &options))?;
+    Ok(Release::running())
+}
+
+fn check_membership(membership: &ClusterMembership, options: &ServerConfig) -> Result<(), Error> {
+    version::check(membership.min_version)?;
+    options.given_settings.check(&membership.map)?;
+    if membership.is_single_node && options.single_node == Some(false) {
+        return Err(Error::SingleNodeForGood);
+    }
+    Ok(())
+}
+
 /// Starts the node, and returns once it serves. It may wait for ever to join a cluster.
 fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
+    let began = Instant::now();
     let directory = Arc::new(RealDisk::open(&options.data_dir)?);
     let disk: Arc<dyn Disk> = directory.clone();
     let security = Security::start(options.security(), || {
@@ -171,11 +195,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let was_single_node = identity.membership.as_ref().map(|it| it.is_single_node);
     let (membership, wal) = match identity.membership {
         Some(mut membership) => {
-            version::check(membership.min_version)?;
-            options.given_settings.check(&membership.map)?;
-            if membership.is_single_node && options.single_node == Some(false) {
-                return Err(Error::SingleNodeForGood);
-            }
+            check_membership(&membership, options)?;
             membership.is_single_node |= options.single_node == Some(true);
             security.distrust(membership.revoked_keys.clone());
             listener.set_saved_map(membership.map.clone(), membership.is_single_node);
@@ -240,6 +260,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let mut node = node.map_err(Error::Thread)?;
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
     node.load = Arc::new(NodeLoad::new(options.fast_gets));
+    node.log = Some(wal.reader());
     node.has_moved = has_moved.into();
     node.flush_record = record.map(Arc::new);
     let node = Arc::new(node);
@@ -270,6 +291,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
         options.kafka.offsets_retention,
     );
 
+    info!(took = ?began.elapsed(), "opened the stores");
     let began = Instant::now();
     let pinned = ServerConfig { data_dir: directory.path().into(), ..options.clone() };
     let members = threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, &pinned)?;
@@ -351,7 +373,7 @@ async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, ka
     while !node.is_ready()
         || !node.view.map().advertises(node.id, &kafka)
         || node.view.map().node_at(&address) != Some(node.id)
-        || node.view.map().cluster_version < ClusterVersion::LATEST
+        || node.view.map().cluster_version < ClusterVersion::latest()
         || node.security.is_on() && node.view.map().node_keys.latest(node.id).is_none()
         || is_taking_over(&node, &api).await
     {

@@ -1,5 +1,5 @@
-//! The calling side of `kore cluster init` and `kore cluster replace`, and of the question what an
-//! empty node waits for.
+//! The calling side of `kore cluster init` and `kore cluster replace`, and of the questions that a
+//! node answers before it serves.
 //!
 //! An order is kept nowhere, and lapses when the command ends. So nothing is left that could found a
 //! second cluster, or replace a member, after a later accident. A secured node takes an order only
@@ -8,13 +8,13 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use kore_control::ClusterId;
+use kore_control::{ClusterId, ClusterVersion};
 use kore_model::NodeId;
 use kore_tls::{Connector, NodeCertificates};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::node_info::{Awaited, NodeInfo, Waiting};
-use crate::peer::handshake::{Hello, HelloResponse, Order, ask_awaited, dial_with};
+use crate::peer::handshake::{Hello, HelloResponse, Order, ask_awaited, ask_version, dial_with};
 
 const PERIOD: Duration = Duration::from_millis(50);
 /// The answer only improves a message, so a frozen node must not hold that up for long.
@@ -95,6 +95,11 @@ pub async fn replace_member(
 /// What the node at this address waits for, if it answers and is empty.
 pub async fn awaited_at(connector: &Connector, address: &str) -> Option<Awaited> {
     timeout(QUESTION_TIMEOUT, ask_awaited(connector, address)).await.ok()?.ok()?
+}
+
+/// The cluster version of the member's process at this address, if it answers. It need not serve.
+pub async fn version_at(connector: &Connector, address: &str) -> Option<ClusterVersion> {
+    timeout(QUESTION_TIMEOUT, ask_version(connector, address)).await.ok()?.ok()?
 }
 
 /// The attempts of one command.

@@ -1,11 +1,12 @@
 //! A planned stop, which transfers this node's leaderships so that callers need not wait for
-//! elections. It then records a clean stop.
+//! elections. It then records a clean stop, and in an upgrade runs the installed program.
 //! Nothing else is saved or closed, because a node must survive `kill -9` anyway.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use kore_node::{Input, WorkerId};
 use tokio::signal::unix::Signal;
 use tokio::task::JoinHandle;
@@ -13,7 +14,9 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use crate::Error;
+use crate::os::{program, restart};
 use crate::shared::node::Node;
+use crate::shared::upgrade::Switch;
 
 /// The transfers are given up after this, as some groups' other replicas may be down, behind or
 /// stopping too.
@@ -27,7 +30,7 @@ const GRACE_PERIOD: Duration = Duration::from_millis(500);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Waits for SIGTERM, and returns once other nodes lead in this one's place. A node that is still
-/// starting leads nothing, and returns at once.
+/// starting leads nothing, and returns at once. After an order to switch, it returns only if that fails.
 pub async fn on_signal(
     mut signal: Signal,
     starting: JoinHandle<Result<Arc<Node>, Error>>,
@@ -37,13 +40,24 @@ pub async fn on_signal(
         node = starting => node.expect("a panic ends the process")?,
         _ = signal.recv() => return Ok(()),
     };
-    signal.recv().await;
-    transfer_leaderships(&node).await;
+    let switch = tokio::select! {
+        biased;
+        _ = signal.recv() => None,
+        switch = node.upgrade.ordered() => Some(switch),
+    };
+    if switch != Some(Switch::Together) {
+        transfer_leaderships(&node).await;
+    }
     node.inbox(WorkerId::SYSTEM).post([Input::Stop]);
     if timeout(RECORD_TIMEOUT, node.stopped.notified()).await.is_err() {
         warn!("the disk did not record the stop in time");
     }
-    Ok(())
+    // The next program would not know of a SIGTERM that has come meanwhile.
+    if switch.is_none() || signal.recv().now_or_never().is_some() {
+        return Ok(());
+    }
+    info!(path = %program::path().display(), "switching to the installed program");
+    restart::in_place().map_err(Error::Switch)
 }
 
 async fn transfer_leaderships(node: &Node) {

@@ -2,9 +2,11 @@
 //! those for checkpoints and maintenance. They run until the process ends.
 
 use std::sync::{Arc, Barrier, OnceLock};
+use std::time::Instant;
 
 use kore_node::{Worker, WorkerId};
 use kore_storage::Wal;
+use tracing::debug;
 
 use super::flags::ServerConfig;
 use crate::api::Api;
@@ -90,7 +92,9 @@ pub fn start(
             (replay.subscribe(), salvage.subscribe(), replayed.clone(), members.clone());
         spawn(&name, move || {
             machine::pin_to_cores(core.as_slice());
-            driver.load(&mut out);
+            let began = Instant::now();
+            let bytes = driver.load(&mut out);
+            debug!(worker = id.0, bytes, took = ?began.elapsed(), "loaded the checkpoints");
             batches.for_each(|batch| driver.replay(&batch, &mut out));
             salvaged.for_each(|batch| driver.salvage(&batch));
             if let Some(count) = driver.replayed_members() {

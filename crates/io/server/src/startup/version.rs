@@ -6,7 +6,7 @@
 //!   restarts one node at a time would be left with a node that can neither serve nor go back.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kore_control::ClusterVersion;
@@ -21,10 +21,12 @@ use crate::peer::handshake;
 use crate::security::Security;
 
 const POLL: Duration = Duration::from_secs(1);
+/// Clients wait while the nodes switch.
+const PEER_POLL: Duration = Duration::from_millis(10);
 
 /// Refuses a directory that a later release has marked.
 pub fn check(mark: ClusterVersion) -> Result<(), Error> {
-    let max = ClusterVersion::LATEST;
+    let max = ClusterVersion::latest();
     if mark > max { Err(Error::TooOld { needed: mark, max }) } else { Ok(()) }
 }
 
@@ -36,19 +38,26 @@ pub async fn mark(
     me: &NodeInfo,
     security: &Security,
 ) -> Result<(), Error> {
-    let (from, to) = (membership.min_version, ClusterVersion::LATEST);
+    let (from, to) = (membership.min_version, ClusterVersion::latest());
     if from == to {
         return Ok(());
     }
     let members = membership.map.nodes().map(|(_, member)| &member.address);
     let peers: BTreeSet<_> = members.chain(&me.seeds).collect();
     while let Some(address) = find_earlier_release(&peers, security).await {
-        warn!(
-            %address,
-            "waiting, because a node there runs an earlier release. This upgrade needs all nodes \
-             stopped. Nothing has been changed, so this node can still go back"
-        );
-        sleep(POLL).await;
+        let mut warned_at = Instant::now();
+        while handshake::runs_earlier_release(security, address).await {
+            if warned_at.elapsed() > POLL {
+                warned_at = Instant::now();
+                warn!(
+                    %address,
+                    "waiting, because a node there runs an earlier release. Run `kore cluster \
+                     upgrade`, or stop all nodes. Nothing has been changed, so this node can still \
+                     go back"
+                );
+            }
+            sleep(PEER_POLL).await;
+        }
     }
     while let Err(error) = Identity::mark(disk, to) {
         let Error::Storage(kore_storage::Error::Full) = error else { return Err(error) };

@@ -76,8 +76,9 @@ impl WorkerDriver {
         }
     }
 
-    /// Loads the checkpoints of this worker's Raft groups, or the map that was saved with them.
-    pub fn load(&mut self, out: &mut OutputBuffers) {
+    /// Loads the checkpoints of this worker's Raft groups, or the map that was saved with them. Returns
+    /// the size of their files.
+    pub fn load(&mut self, out: &mut OutputBuffers) -> u64 {
         let (node, id) = (self.node.clone(), self.id);
         if id == WorkerId::SYSTEM
             && let Some(map) = node.checkpoints.load_map().unwrap_or_else(|error| halt(error))
@@ -85,6 +86,7 @@ impl WorkerDriver {
         {
             halt(Error::SavedMap(cause));
         }
+        let mut bytes = 0;
         let ours = |&group: &RaftGroupId| node.worker_of(group.into()) == id;
         for group in node.checkpoints.groups().into_iter().filter(ours) {
             let blocks = node.checkpoints.load(group).unwrap_or_else(|error| halt(error));
@@ -93,7 +95,9 @@ impl WorkerDriver {
                 halt(Error::Checkpoint { group, cause });
             }
             self.carry_out_effects(out);
+            bytes += node.checkpoints.file_bytes(group);
         }
+        bytes
     }
 
     pub fn replay(&mut self, chunks: &[(u64, Bytes)], out: &mut OutputBuffers) {

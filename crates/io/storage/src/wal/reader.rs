@@ -54,6 +54,13 @@ impl WalReader {
         })
     }
 
+    /// About how large the log is, without its spare segments.
+    pub fn bytes(&self) -> u64 {
+        let (end, _) = BlockAddress::of(self.0.end.load(SeqCst));
+        let full = end.segment.saturating_sub(self.0.manifest().segments.start);
+        u64::from(full) * self.0.segment_bytes + end.offset()
+    }
+
     fn report_failure<T>(&self, read: Result<T>) -> Result<T> {
         read.inspect_err(|_| self.0.record_read_failure())
     }

@@ -42,7 +42,7 @@ pub type SeedDigests = BTreeMap<u32, u32>;
 #[derive(Debug)]
 pub struct SegmentPool {
     pub disk: Arc<dyn Disk>,
-    segment_bytes: u64,
+    pub segment_bytes: u64,
     /// This lock is held while the manifest is written, but never while a segment is filled with
     /// zeroes.
     manifest: Mutex<WalManifest>,

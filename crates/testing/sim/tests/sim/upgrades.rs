@@ -24,7 +24,7 @@ fn the_version_rises_by_itself_before_any_other_change() -> Judgement {
         )?;
         world.run_for(Duration::from_secs(1))?;
         let map = world.cluster.map();
-        assert_eq!(map.cluster_version, ClusterVersion::LATEST);
+        assert_eq!(map.cluster_version, ClusterVersion::latest());
         assert!(map.catalog.topic_configs.contains_key(&map.catalog.streams["first"].id));
         world.recover_and_judge()
     })
@@ -40,7 +40,7 @@ fn the_version_rises_wherever_a_power_cut_falls() -> Judgement {
             world.cluster.start(host);
         }
         world.converge()?;
-        assert_eq!(world.cluster.map().cluster_version, ClusterVersion::LATEST);
+        assert_eq!(world.cluster.map().cluster_version, ClusterVersion::latest());
         world.recover_and_judge()
     })
 }

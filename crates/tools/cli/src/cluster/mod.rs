@@ -9,6 +9,7 @@ mod recover;
 mod recovery_report;
 mod torn;
 mod trust;
+mod upgrade;
 mod version;
 
 use std::time::Duration;
@@ -116,16 +117,14 @@ pub enum Verb {
     /// Show the cluster version, and the versions that each node can follow
     #[command(after_help = "Example:\n  kore cluster version")]
     Version,
-    /// Check that an upgrade is complete. The cluster version rises by itself
-    #[command(after_help = "Example:\n  kore cluster upgrade")]
-    Upgrade {
-        /// The lowest cluster version that will do [default: this program's]
-        #[arg(long, value_name = "VERSION")]
-        to: Option<u32>,
-        /// Has no effect
-        #[arg(long, hide = true)]
-        yes: bool,
-    },
+    /// Switch all nodes to the program that has been installed at their own paths
+    ///
+    /// If any node is not ready, nothing switches. Nodes restart in turn if the cluster version stays
+    /// the same. Otherwise they switch together, and requests pause. It is safe to repeat.
+    #[command(
+        after_help = "Examples:\n  kore cluster upgrade --dry-run\n  kore cluster upgrade --yes"
+    )]
+    Upgrade(upgrade::Upgrade),
 }
 
 impl Verb {
@@ -158,9 +157,7 @@ impl Verb {
             Self::Recover(recover) => recover.run(&connection.open().await?, output).await,
             Self::ClearTornBatches { yes } => torn::clear(yes, connection, output).await,
             Self::Version => version::show(&connection.open().await?, output).await,
-            Self::Upgrade { to, .. } => {
-                version::upgrade(to, &connection.open().await?, output).await
-            }
+            Self::Upgrade(upgrade) => upgrade.run(connection, output).await,
             Self::TrustDisk(trust) => trust.run(connection, output).await,
         }
     }

@@ -1,4 +1,4 @@
-//! `kore cluster version` and `kore cluster upgrade`.
+//! `kore cluster version`.
 
 use std::fmt;
 
@@ -7,12 +7,12 @@ use kore_control::{ClusterMap, ClusterVersion};
 use kore_model::NodeId;
 use serde::Serialize;
 
-use crate::failure::{Failure, Kind};
+use crate::failure::Failure;
 use crate::output::{Output, columns};
 
 /// The cluster's version, and those with which its nodes can work.
 #[derive(Serialize)]
-struct Versions {
+pub struct Versions {
     cluster_version: ClusterVersion,
     target: ClusterVersion,
     nodes: Vec<NodeRow>,
@@ -30,24 +30,8 @@ pub async fn show(client: &Client, output: Output) -> Result<(), Failure> {
     Ok(output.print(&Versions::of(&*client.latest_map().await?))?)
 }
 
-/// Fails unless the cluster has reached the version. A leader of the control group raises the version
-/// before it logs anything else, so the latest map already shows that.
-pub async fn upgrade(to: Option<u32>, client: &Client, output: Output) -> Result<(), Failure> {
-    let map = client.latest_map().await?;
-    let (current, wanted) =
-        (map.cluster_version, to.map_or(ClusterVersion::LATEST, ClusterVersion));
-    if current < wanted {
-        let why = format!("the nodes run a release with cluster version {current}, not {wanted}");
-        return Err(Failure::new(Kind::NotAttempted, why).advise(
-            "Nothing was changed. Stop all nodes, and start them with the new release. The version \
-             then rises by itself.",
-        ));
-    }
-    Ok(output.print(&Versions::of(&map))?)
-}
-
 impl Versions {
-    fn of(map: &ClusterMap) -> Self {
+    pub fn of(map: &ClusterMap) -> Self {
         let nodes = map.nodes().map(|(node, member)| NodeRow {
             node,
             address: member.address.clone(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId};
 use kore_node::{Epoch, Incarnation, Stamp, StampEcho};
 use kore_server::formats::{
-    ConnectionPurpose, DialerInfo, Hello, HelloResponse, PEER_MAGIC, put_frame,
+    ConnectionPurpose, DialerInfo, Hello, HelloResponse, peer_magic, put_frame,
 };
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
@@ -389,11 +389,11 @@ async fn starts_again_and_waits_at(echo: fn(Stamp) -> StampEcho) {
 }
 
 fn greet(address: &str, hello: &Hello) -> Option<HelloResponse> {
-    let (mut socket, mut bytes) = (TcpStream::connect(address).unwrap(), PEER_MAGIC.to_vec());
+    let (mut socket, mut bytes) = (TcpStream::connect(address).unwrap(), peer_magic().to_vec());
     put_frame(&mut bytes, |out| out.extend(postcard::to_stdvec(hello).unwrap()));
     socket.write_all(&bytes).unwrap();
     let mut response = Vec::new();
     _ = socket.read_to_end(&mut response);
     // A frame begins with its length and its checksum.
-    postcard::from_bytes(response.get(PEER_MAGIC.len() + 8..)?).ok()
+    postcard::from_bytes(response.get(peer_magic().len() + 8..)?).ok()
 }

@@ -289,7 +289,7 @@ async fn check(nodes: &mut Cluster, contents: &Contents, ahead: Duration) {
     let shell = Shell::of(nodes);
     let _logs = LogsOnPanic((0..NODES).map(|node| nodes.log_file(node)).collect());
     let version = &shell.run("cluster version").unwrap()[0]["cluster_version"];
-    assert_eq!(version, ClusterVersion::LATEST.0, "it rises by itself");
+    assert_eq!(version, ClusterVersion::latest().0, "it rises by itself");
     contents.check_reads(&shell, SystemTime::now() + ahead).unwrap();
     contents.check_unfinished(&shell).unwrap();
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use kore_control::ClusterVersion;
 use kore_local::Cluster;
-use kore_server::formats::{Identity, PEER_MAGIC, put_frame};
+use kore_server::formats::{Identity, peer_magic, put_frame};
 use kore_storage::RealDisk;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -15,7 +15,9 @@ use tokio::net::TcpListener;
 use crate::stored_data::unpack;
 use crate::support::{Kore, until};
 
-const LATEST: u32 = ClusterVersion::LATEST.0;
+fn latest() -> u32 {
+    ClusterVersion::latest().0
+}
 
 fn log(nodes: &Cluster, node: usize) -> String {
     fs::read_to_string(nodes.log_file(node)).unwrap()
@@ -31,7 +33,7 @@ fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 /// Answers each hello as a node of the release before does.
 async fn serve_earlier_protocol(listener: TcpListener) {
-    let mut answer = PEER_MAGIC.to_vec();
+    let mut answer = peer_magic().to_vec();
     answer[4] -= 1;
     put_frame(&mut answer, |_| {});
     loop {
@@ -60,7 +62,7 @@ async fn a_node_marks_its_directory_before_it_writes_and_only_once_the_old_nodes
     let identity = kore_storage::identity::read(&disk).unwrap().unwrap();
     assert!(postcard::from_bytes::<u64>(&identity).is_err(), "an earlier release cannot read it");
     let membership = Identity::decode(&identity).unwrap().membership.unwrap();
-    assert_eq!(membership.min_version, ClusterVersion::LATEST);
+    assert_eq!(membership.min_version, ClusterVersion::latest());
 }
 
 /// The earlier release ignored the flag, so an upgrade is where an operator first meets the refusal.
@@ -82,7 +84,7 @@ async fn a_directory_that_a_later_release_has_marked_is_refused() {
     let mut kore = Kore::start(1).await;
     kore.nodes.kill(0);
     let dir = kore.nodes.data_dir(0);
-    Identity::mark(&RealDisk::open(&dir).unwrap(), ClusterVersion(LATEST + 1)).unwrap();
+    Identity::mark(&RealDisk::open(&dir).unwrap(), ClusterVersion(latest() + 1)).unwrap();
     let before = files(&dir);
     kore.nodes.restart(0).unwrap();
     assert_eq!(kore.nodes.await_end(0).and_then(|it| it.code()), Some(1));
@@ -95,8 +97,9 @@ async fn a_script_that_finalizes_an_upgrade_still_succeeds() {
     let kore = Kore::start(1).await;
     for line in ["cluster upgrade --yes", "cluster upgrade --to 3 --yes", "cluster version"] {
         let versions = kore.run(&format!("{line} --json")).json();
-        assert_eq!([&versions["cluster_version"], &versions["target"]], [LATEST; 2]);
-        assert_eq!(versions["nodes"][0]["max"], LATEST);
+        assert_eq!([&versions["cluster_version"], &versions["target"]], [latest(); 2]);
+        assert_eq!(versions["nodes"][0]["max"], latest());
     }
-    kore.run(&format!("cluster upgrade --to {}", LATEST + 1)).failed(4, &["Stop all nodes"]);
+    kore.run(&format!("cluster upgrade --to {}", latest() + 1))
+        .failed(4, &["Install the new release"]);
 }

@@ -9,7 +9,7 @@ use kore_client::{Client, Connector};
 use kore_control::ClusterMap;
 use kore_local::{Cluster, Options};
 use kore_model::{Batch, NodeId};
-use kore_server::formats::{Hello, HelloResponse, PEER_MAGIC, put_frame};
+use kore_server::formats::{Hello, HelloResponse, peer_magic, put_frame};
 use kore_tls::{MaybeTlsStream, NodeCertificates};
 use kore_wire::pb;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
@@ -37,7 +37,7 @@ async fn ask_who(address: &str, connector: Connector) -> Vec<u8> {
 }
 
 fn framed(message: &impl serde::Serialize) -> Vec<u8> {
-    let mut bytes = PEER_MAGIC.to_vec();
+    let mut bytes = peer_magic().to_vec();
     put_frame(&mut bytes, |out| out.extend(postcard::to_stdvec(message).unwrap()));
     bytes
 }

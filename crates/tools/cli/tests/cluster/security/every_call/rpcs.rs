@@ -45,6 +45,7 @@ pub enum Rpc {
     NodeActivity,
     TrustDisk,
     AcceptClocks,
+    Upgrade,
     Rebuild,
     ListUnsettled,
     Backup,
@@ -177,7 +178,7 @@ pub fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::AlterCluster(MetadataChange::SetNodeState { node: NodeId(1), state }), admin),
         (Rpc::AlterCluster(MetadataChange::ChooseVoters(Vec::new())), admin),
         (Rpc::AlterCluster(MetadataChange::TrustDisks(false)), admin),
-        (Rpc::AlterCluster(MetadataChange::RaiseClusterVersion(ClusterVersion::LATEST)), admin),
+        (Rpc::AlterCluster(MetadataChange::RaiseClusterVersion(ClusterVersion::latest())), admin),
         (alter("mole", UserChange::Create(User::default())), admin),
         (alter("other", UserChange::Grant(grants("admin:cluster"))), admin),
         (Rpc::AlterCluster(MetadataChange::Barrier), None),
@@ -189,6 +190,7 @@ pub fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::NodeActivity, admin),
         (Rpc::TrustDisk, admin),
         (Rpc::AcceptClocks, admin),
+        (Rpc::Upgrade, admin),
         (Rpc::Rebuild, admin),
         (Rpc::ListUnsettled, admin),
         (Rpc::AlterCluster(MetadataChange::DeclareLost(Vec::new())), admin),
@@ -272,6 +274,7 @@ pub async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
                 let body = kore_backup::protocol::encode(&kore_backup::protocol::NodeRequest::Map);
                 grpc.backup(pb::BackupMessage { body }).await.map(|_| None)?
             }
+            Rpc::Upgrade => grpc.upgrade(pb::UpgradeRequest::default()).await.map(|_| None)?,
             Rpc::AcceptClocks => {
                 grpc.accept_clocks(pb::AcceptClocksRequest::default()).await.map(|_| None)?
             }

@@ -1,0 +1,106 @@
+//! Whether the node may switch to the installed [`program`], and the order to do so.
+//!
+//! A node switches only to a file that has accepted its flags and its identity, and has not changed
+//! since. See `journal/upgrade-by-one-command.md`.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use kore_control::ClusterVersion;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
+
+use crate::os::program::{self, ProgramFile};
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What `kore serve --check` prints, as JSON. An earlier release reads it, so no field may go.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// Such as `0.3.0`.
+    pub name: String,
+    pub cluster_version: ClusterVersion,
+}
+
+/// How a node leaves its groups for the installed program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Switch {
+    /// The other nodes serve on, so it first transfers its leaderships.
+    InTurn,
+    /// All nodes stop.
+    Together,
+}
+
+/// A node's state in an upgrade.
+#[derive(Debug, Default)]
+pub struct UpgradeState {
+    /// What the last inspection found, if it passed.
+    inspected: Mutex<Option<(ProgramFile, Release)>>,
+    /// Only one check runs at a time.
+    checking: tokio::sync::Mutex<()>,
+    ordered: SetOnce<Switch>,
+}
+
+impl Release {
+    pub fn running() -> Self {
+        Self { name: env!("CARGO_PKG_VERSION").into(), cluster_version: ClusterVersion::latest() }
+    }
+}
+
+impl UpgradeState {
+    /// Returns the installed release, or `None` if its file is the one that runs. It fails if the
+    /// node could not start with it.
+    pub async fn inspect(&self) -> Result<Option<Release>, String> {
+        let _turn = self.checking.lock().await;
+        let found = async {
+            let file = ProgramFile::installed().map_err(|error| error.to_string())?;
+            Ok(if file.is_running() { None } else { Some((file, check().await?)) })
+        };
+        let found: Result<_, String> = found.await;
+        *self.inspected.lock() = found.clone().ok().flatten();
+        Ok(found?.map(|(_, release)| release))
+    }
+
+    /// Fails unless the last inspection found this release, in the file that is still installed.
+    pub fn confirm(&self, release: &Release) -> Result<(), String> {
+        let installed = ProgramFile::installed().ok().map(|file| (file, release.clone()));
+        match installed.is_some() && installed == *self.inspected.lock() {
+            true => Ok(()),
+            false => Err(format!(
+                "{} is not the program that was inspected for this upgrade",
+                program::path().display()
+            )),
+        }
+    }
+
+    /// Only the first order counts.
+    pub fn order(&self, switch: Switch) {
+        _ = self.ordered.set(switch);
+    }
+
+    pub async fn ordered(&self) -> Switch {
+        *self.ordered.wait().await
+    }
+}
+
+async fn check() -> Result<Release, String> {
+    let mut command = tokio::process::Command::from(program::command());
+    let output = command.arg("--check").stdin(Stdio::null()).kill_on_drop(true).output();
+    let output = timeout(CHECK_TIMEOUT, output).await;
+    let output = output.map_err(|_| format!("its check took over {CHECK_TIMEOUT:?}"))?;
+    let output = output.map_err(|error| error.to_string())?;
+    if !output.status.success() {
+        let said = String::from_utf8_lossy(&output.stderr);
+        let said = said.lines().find_map(|line| line.strip_prefix("error: "));
+        return Err(said.map_or_else(|| format!("it ended with {}", output.status), String::from));
+    }
+    let release: Release =
+        serde_json::from_slice(&output.stdout).map_err(|_| "it is no release of Kore")?;
+    let (found, ours) = (release.cluster_version, ClusterVersion::latest());
+    if found < ours {
+        return Err(format!("it has cluster version {found}, and the data needs {ours}"));
+    }
+    Ok(release)
+}
