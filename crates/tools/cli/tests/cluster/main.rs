@@ -89,4 +89,5 @@ mod streams;
 mod tables;
 mod threads;
 mod undecided;
+mod upgrade_command;
 mod upgrades;

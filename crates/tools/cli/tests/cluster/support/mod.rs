@@ -5,6 +5,7 @@ pub mod command;
 pub mod http;
 mod kore;
 pub mod load;
+mod releases;
 mod slow_link;
 pub mod tool;
 pub mod users;

@@ -1,0 +1,224 @@
+//! `kore cluster upgrade`, under load and with kills at each of its steps.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use kore_control::ClusterVersion;
+use kore_local::Options;
+use kore_model::NodeId;
+use kore_wire::pb::{Release, UpgradeRequest, UpgradeStep};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Child;
+use tokio::task::spawn_blocking;
+
+use crate::support::command::{Finished, backup_dir, finish};
+use crate::support::load::Load;
+use crate::support::{BINARY, Kore, TEST_TIMEOUT, soon, until};
+
+const UPGRADE: &str = "cluster upgrade --yes --wait 60s";
+
+/// The load goes on meanwhile.
+async fn run(mut command: Command) -> Finished {
+    spawn_blocking(move || finish(&mut command)).await.unwrap()
+}
+
+/// Starts the upgrade, and returns once it has said this.
+async fn run_until(kore: &Kore, said: &str) -> Child {
+    let mut command = tokio::process::Command::from(kore.command(UPGRADE));
+    command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    while !soon(lines.next_line()).await.unwrap().expect("it says so").contains(said) {}
+    tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
+    child
+}
+
+fn count_in_logs(kore: &Kore, phrase: &str) -> Vec<usize> {
+    let log = |node| fs::read_to_string(kore.nodes.log_file(node)).unwrap();
+    (0..kore.nodes.nodes()).map(|node| log(node).matches(phrase).count()).collect()
+}
+
+fn switches(kore: &Kore) -> Vec<usize> {
+    count_in_logs(kore, "switching to the installed program")
+}
+
+#[track_caller]
+fn assert_runs(kore: &Kore, release: &Path) {
+    for pid in kore.nodes.pids() {
+        let running = fs::read_link(format!("/proc/{pid}/exe")).unwrap();
+        assert_eq!(running, release.canonicalize().unwrap());
+    }
+}
+
+async fn assert_version_rose(kore: &Kore) {
+    let map = kore.client.latest_map().await.unwrap();
+    assert_eq!(map.cluster_version.0, ClusterVersion::latest().0 + 1);
+}
+
+#[tokio::test]
+async fn the_manuals_commands_upgrade_a_secured_cluster_and_fail_no_call() {
+    let kore = Kore::start_installed(Options { secure: true, ..Kore::options(3) }).await;
+    let (next, backups, pids) = (kore.release(1), backup_dir(), kore.nodes.pids());
+    let load = Load::with_timeout(&kore, TEST_TIMEOUT).await;
+    load.advance().await;
+
+    let is_ours = |it: &kore_docs::Block| it.page.ends_with("upgrading.md") && it.language == "sh";
+    let steps = kore_docs::blocks().into_iter().find(is_ours).unwrap().code;
+    let steps = steps.replace("s3://backups/kore", &backups.path().to_string_lossy());
+    let steps = steps.replace("/usr/local/bin", "$host");
+    fs::copy(&next, kore.nodes.dir().join("kore")).unwrap();
+    let mut shell = Command::new("bash");
+    let functions = r#"ssh() { "${@:2}"; }; sudo() { "$@"; }; kore() { "$0" "$@"; }"#;
+    shell.args(["-ec", &format!("{functions}\n{steps}")]).arg(next).current_dir(kore.nodes.dir());
+    shell.envs(kore.command("").get_envs().filter_map(|(name, it)| Some((name, it?))));
+    let done = run(shell).await;
+    assert!(done.text().contains("nodes 1, 2, 3 will switch together"), "{done:?}");
+
+    assert_version_rose(&kore).await;
+    assert_eq!((switches(&kore), kore.nodes.pids()), (vec![1; 3], pids));
+    assert_eq!(count_in_logs(&kore, "transferring leaderships"), [0; 3]);
+    load.advance().await;
+    assert_eq!(load.audit(&kore).await, 0);
+    run(kore.command(UPGRADE)).await.text();
+    assert_eq!(switches(&kore), [1; 3], "nothing was left to do");
+}
+
+#[tokio::test]
+async fn nodes_restart_in_turn_if_the_cluster_version_stays() {
+    let kore = Kore::start_installed(Kore::options(3)).await;
+    let (patch, load) = (kore.release(0), Load::with_timeout(&kore, TEST_TIMEOUT).await);
+    kore.install_everywhere(&patch);
+    run_until(&kore, "restarting node 2").await.kill().await.unwrap();
+    run(kore.command("cluster upgrade")).await.text();
+    assert_runs(&kore, &patch);
+    assert_eq!(count_in_logs(&kore, "other nodes have taken the lead"), [1; 3]);
+    assert_eq!(load.audit(&kore).await, 0);
+}
+
+#[tokio::test]
+async fn a_cluster_of_one_node_is_upgraded() {
+    let kore = Kore::start_installed(Kore::options(1)).await;
+    let load = Load::with_timeout(&kore, TEST_TIMEOUT).await;
+    kore.install_everywhere(&kore.release(1));
+    load.advance().await;
+    run(kore.command(UPGRADE)).await.text();
+    assert_version_rose(&kore).await;
+    assert_eq!(load.audit(&kore).await, 0);
+}
+
+#[tokio::test]
+async fn nothing_switches_unless_every_node_is_ready() {
+    let config = tempfile::NamedTempFile::new().unwrap();
+    let flags = vec![format!("--config={}", config.path().display())];
+    let mut kore = Kore::start_installed(Options { flags, ..Kore::options(3) }).await;
+    let next = kore.release(1);
+    let refuses = |kore: &Kore, line: &str, why: &str| {
+        kore.run(line).failed(4, &[why, "Nothing was switched"]);
+    };
+    kore.install_everywhere(&next);
+    kore.install(2, Path::new(BINARY));
+    refuses(&kore, UPGRADE, &format!("at {}, and node", kore.program(2).display()));
+    for (program, why) in [
+        (Path::new("/nowhere"), "No such file"),
+        (Path::new("/bin/true"), "no release of Kore"),
+        (&kore.release(-1), "this program is too old"),
+    ] {
+        kore.install(2, program);
+        refuses(&kore, UPGRADE, why);
+    }
+    kore.install(2, &next);
+    for (setting, why) in [("colour = 1", "colour"), ("replace-after = '9h'", "--replace-after")] {
+        fs::write(&config, setting).unwrap();
+        refuses(&kore, UPGRADE, why);
+    }
+    fs::write(&config, "").unwrap();
+    refuses(&kore, "cluster upgrade --yes --max-pause 1ms", "over --max-pause");
+    kore.run("cluster upgrade").failed(2, &["needs --yes"]);
+    kore.nodes.kill(1);
+    refuses(&kore, "cluster upgrade --yes --wait 1s", "does not answer");
+    assert_eq!(switches(&kore), [0; 3]);
+}
+
+#[tokio::test]
+async fn a_node_runs_only_the_file_that_it_has_inspected() {
+    let kore = Kore::start_installed(Kore::options(1)).await;
+    let (map, next) = (kore.client.map(), kore.release(1));
+    let ask = async |step: UpgradeStep| {
+        let cluster_version = ClusterVersion::latest().0 + 1;
+        let release = Some(Release { name: env!("CARGO_PKG_VERSION").into(), cluster_version });
+        let request = UpgradeRequest { step: step.into(), release };
+        kore.client.upgrade_step(&map, NodeId(1), request).await.map_err(|it| it.to_string())
+    };
+    kore.install(0, &next);
+    assert!(ask(UpgradeStep::Switch).await.unwrap_err().contains("was inspected"));
+    ask(UpgradeStep::Inspect).await.unwrap();
+    assert!(ask(UpgradeStep::Restart).await.unwrap_err().contains("together"));
+    kore.install(0, Path::new("/bin/true"));
+    assert!(ask(UpgradeStep::Switch).await.unwrap_err().contains("was inspected"));
+    assert_runs(&kore, Path::new(BINARY));
+}
+
+#[tokio::test]
+async fn an_order_that_has_reached_one_node_switches_all() {
+    let kore = Kore::start_installed(Kore::options(3)).await;
+    let (map, cluster_version) = (kore.client.map(), ClusterVersion::latest().0 + 1);
+    kore.install_everywhere(&kore.release(1));
+    kore.run("cluster upgrade --dry-run").text();
+    let release = Some(Release { name: env!("CARGO_PKG_VERSION").into(), cluster_version });
+    let request = UpgradeRequest { step: UpgradeStep::Switch.into(), release };
+    _ = kore.client.upgrade_step(&map, NodeId(2), request).await;
+    until("all have switched", async || switches(&kore) == [1; 3]).await;
+    assert_version_rose(&kore).await;
+}
+
+/// Kills the command, and these nodes, once it has said `step`. They come back with the new release.
+async fn survives_kills_at(step: &str, killed: &[usize]) {
+    let mut kore = Kore::start_installed(Kore::options(3)).await;
+    let (next, load) = (kore.release(1), Load::with_timeout(&kore, TEST_TIMEOUT).await);
+    kore.install_everywhere(&next);
+    load.advance().await;
+    let mut command = run_until(&kore, step).await;
+    killed.iter().for_each(|&node| kore.nodes.kill(node));
+    command.kill().await.unwrap();
+    killed.iter().for_each(|&node| kore.restart_installed(node));
+
+    run(kore.command(UPGRADE)).await.text();
+    assert_runs(&kore, &next);
+    assert_version_rose(&kore).await;
+    load.advance().await;
+    assert_eq!(load.audit(&kore).await, 0, "after kills of {killed:?} at `{step}`");
+}
+
+#[tokio::test]
+async fn a_second_run_finishes_after_kills_during_the_preparation() {
+    for killed in [&[][..], &[0], &[1, 2]] {
+        survives_kills_at("will switch together", killed).await;
+    }
+}
+
+#[tokio::test]
+async fn a_second_run_finishes_after_kills_of_prepared_nodes() {
+    for killed in [&[][..], &[2], &[0, 1, 2]] {
+        survives_kills_at("are prepared", killed).await;
+    }
+}
+
+#[tokio::test]
+async fn a_second_run_finishes_after_kills_during_the_switch() {
+    for killed in [&[][..], &[0], &[1], &[0, 2]] {
+        survives_kills_at("switching", killed).await;
+    }
+}
+
+#[tokio::test]
+async fn the_command_outlasts_the_kill_of_a_node() {
+    let mut kore = Kore::start_installed(Kore::options(3)).await;
+    let load = Load::with_timeout(&kore, TEST_TIMEOUT).await;
+    kore.install_everywhere(&kore.release(1));
+    let mut command = run_until(&kore, "will switch together").await;
+    kore.restart_installed(0);
+    assert!(soon(command.wait()).await.unwrap().success());
+    assert_version_rose(&kore).await;
+    assert_eq!(load.audit(&kore).await, 0);
+}
