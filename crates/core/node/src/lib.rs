@@ -77,7 +77,7 @@ pub use rollback::{PeerStamps, Rollback, RollbackDetector, Stamp, StampEcho, Sta
 pub use shard::Migration;
 pub use snapshot_cut::{CutProgress, SnapshotCut};
 pub use status::{LocalReplicaStatus, TransferStats, WorkerStatus};
-pub use worker::Worker;
+pub use worker::{DecodedCheckpoint, Worker};
 
 /// The private types that this crate encodes into the log, or into a field of bytes.
 /// `kore-formats` traces them, so list any new one here.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{NodeId, RaftGroupId};
+use kore_partition::{CheckpointLoader, RaftGroupState};
 
 use crate::context::{Context, WorkerState};
 use crate::letter::LetterSource;
@@ -23,6 +24,14 @@ pub struct Worker {
     role: Role,
     /// How many holes [`Self::salvage`] has met.
     holes: usize,
+}
+
+/// What [`Worker::decode_checkpoint`] has made of a file.
+pub struct DecodedCheckpoint {
+    pub(crate) group: RaftGroupId,
+    pub(crate) saved: Option<RaftGroupState>,
+    /// The size of its blocks.
+    pub(crate) bytes: usize,
 }
 
 enum Role {
@@ -45,17 +54,28 @@ impl Worker {
         (0..=config.shards).map(WorkerId).map(worker).collect()
     }
 
-    /// Loads a Raft group's checkpoint file, which is the first step of recovery. `blocks` must end
+    /// Rebuilds a Raft group's state from its checkpoint file, and changes nothing. `blocks` must end
     /// with the file's last complete, undamaged checkpoint. Later checkpoints may be appended from
     /// there.
-    pub fn load(
-        &mut self,
+    pub fn decode_checkpoint(
+        &self,
         group: RaftGroupId,
         blocks: impl Iterator<Item = Bytes>,
-        effects: &mut Vec<Effect>,
-    ) -> Result<(), Corrupt> {
+    ) -> Result<DecodedCheckpoint, Corrupt> {
+        let map = &self.state.map;
+        let mut loader = CheckpointLoader::new(group, map.layout(), map.settings.id_window);
+        let mut bytes = 0;
+        for block in blocks {
+            loader.load(&block)?;
+            bytes += block.len();
+        }
+        Ok(DecodedCheckpoint { group, saved: loader.finish().filter(|_| bytes > 0), bytes })
+    }
+
+    /// Takes a Raft group's checkpoint, which is the first step of recovery.
+    pub fn load(&mut self, checkpoint: DecodedCheckpoint, effects: &mut Vec<Effect>) {
         match &mut self.role {
-            Role::Shard(shard) => shard.load(group, blocks, &self.state, effects),
+            Role::Shard(shard) => shard.load(checkpoint, &self.state, effects),
             Role::System(_) => unreachable!("the system worker has no partitions"),
         }
     }

@@ -111,7 +111,7 @@ fn use_log(disk: Arc<MemoryDisk>) -> Result<()> {
 fn use_checkpoints(disk: Arc<MemoryDisk>) -> Result<()> {
     let checkpoints = Checkpoints::open(disk)?;
     for group in checkpoints.groups() {
-        let loaded: Vec<_> = checkpoints.load(group)?.collect::<Result<_>>()?;
+        let loaded = checkpoints.load(group)?;
         let read = checkpoints.read(group, None, usize::MAX)?;
         assert_eq!(read.map(|(blocks, _)| blocks), Some(loaded));
         checkpoints.save(group, false, &["more".into()], true)?;

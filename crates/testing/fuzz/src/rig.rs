@@ -187,7 +187,8 @@ impl Rig {
             (node.unsealed, node.leaders) = (node.checkpoints.clone(), 0);
             for (&group, blocks) in &node.checkpoints {
                 let worker = &mut node.workers[WorkerId::of(group.into(), SHARDS).0];
-                worker.load(group, blocks.iter().cloned(), effects).expect("it wrote them");
+                let checkpoint = worker.decode_checkpoint(group, blocks.iter().cloned());
+                worker.load(checkpoint.expect("it wrote them"), effects);
             }
             for (&position, chunk) in &node.log {
                 let replay =

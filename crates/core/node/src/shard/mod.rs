@@ -62,13 +62,12 @@ mod vote_window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use kore_commit::ReadBudget;
 use kore_control::GroupId;
 use kore_model::{
     CutResponse, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Response, Term,
 };
-use kore_partition::{CheckpointLoader, RaftGroupState, rare};
+use kore_partition::{RaftGroupState, rare};
 
 use self::admission::{AdmissionQueue, QueuedRequest};
 use self::applier::Applier;
@@ -90,7 +89,9 @@ use crate::message;
 use crate::record::LogEntry;
 use crate::replica::{LogStorage, RAFT_TICK, Salvage};
 use crate::wal::{WalLocation, WalRecord};
-use crate::{Corrupt, Effect, Envelope, Input, Job, JobKind, WorkerId, WorkerStatus};
+use crate::{
+    Corrupt, DecodedCheckpoint, Effect, Envelope, Input, Job, JobKind, WorkerId, WorkerStatus,
+};
 
 /// The state of one shard.
 #[derive(Default)]
@@ -154,26 +155,18 @@ impl Shard {
 
     pub fn load(
         &mut self,
-        id: RaftGroupId,
-        blocks: impl Iterator<Item = Bytes>,
+        DecodedCheckpoint { group: id, saved, bytes }: DecodedCheckpoint,
         state: &WorkerState,
         effects: &mut Vec<Effect>,
-    ) -> Result<(), Corrupt> {
-        let (mut loader, mut bytes) =
-            (CheckpointLoader::new(id, state.map.layout(), state.map.settings.id_window), 0);
-        for block in blocks {
-            loader.load(&block)?;
-            bytes += block.len();
-        }
+    ) {
         let recovered =
             self.recovered.entry(id).or_insert_with(|| RecoveredRaftGroup::empty(id, state));
-        if let Some(group_state) = loader.finish().filter(|_| bytes > 0) {
+        if let Some(group_state) = saved {
             recovered.checkpoint = Some((group_state.index(), bytes));
             let saved = tier::SavedLists::of(&group_state);
             recovered.applier.replace(group_state, effects);
             saved.announce(effects);
         }
-        Ok(())
     }
 
     pub fn replay(

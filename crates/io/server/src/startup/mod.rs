@@ -87,6 +87,8 @@ const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
 const PREFAULT_CORES_MIN: usize = 3;
 /// They sign uploads and verify downloads, at about a gigabyte a second each.
 const TIER_THREADS: usize = 2;
+/// They wait for the device, and need few cores.
+const OPENING_THREADS: usize = 16;
 const READY_POLL: Duration = Duration::from_millis(10);
 /// This poll is slower than `READY_POLL`, because it asks every worker for its status.
 const TAKE_OVER_POLL: Duration = Duration::from_millis(100);
@@ -252,7 +254,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let checkpoints = Checkpoints::open(disk.clone())?;
     let sizes = EventStoreConfig::within(options.memory_limit);
     let sizes = EventStoreConfig { compresses: options.compresses_events, ..sizes };
-    let events = EventStore::open(disk.clone(), sizes)?;
+    let events = EventStore::open_on_threads(disk.clone(), sizes, OPENING_THREADS)?;
     checkpoints.claim(map.cluster.0)?;
     events.claim(map.cluster.0)?;
     events.set_salt(Some(rand::random()));

@@ -89,10 +89,11 @@ impl WorkerDriver {
         let mut bytes = 0;
         let ours = |&group: &RaftGroupId| node.worker_of(group.into()) == id;
         for group in node.checkpoints.groups().into_iter().filter(ours) {
-            let blocks = node.checkpoints.load(group).unwrap_or_else(|error| halt(error));
-            let blocks = blocks.map(|block| block.unwrap_or_else(|error| halt(error)));
-            if let Err(cause) = self.worker.load(group, blocks, &mut self.effects) {
-                halt(Error::Checkpoint { group, cause });
+            let decoded =
+                node.checkpoints.load_with(group, |it| self.worker.decode_checkpoint(group, it));
+            match decoded.unwrap_or_else(|error| halt(error)) {
+                Ok(checkpoint) => self.worker.load(checkpoint, &mut self.effects),
+                Err(cause) => halt(Error::Checkpoint { group, cause }),
             }
             self.carry_out_effects(out);
             bytes += node.checkpoints.file_bytes(group);

@@ -172,6 +172,16 @@ pub fn encode(
     checksum
 }
 
+/// The position after the frame at `at`, which it does not verify. Returns `None` if the frame ends
+/// a checkpoint, passes `end`, or is empty, as zeroes would seem to be.
+pub fn skip(file: &dyn File, at: FramePosition, end: u64) -> Result<Option<FramePosition>> {
+    let prefix = file.read(at.offset, PREFIX_BYTES)?;
+    let Ok([len @ .., 0]) = <[u8; PREFIX_BYTES]>::try_from(prefix) else { return Ok(None) };
+    let len = u32::from_le_bytes(len) as usize;
+    let offset = at.offset + (PREFIX_BYTES + len + CHECKSUM_BYTES) as u64;
+    Ok((len > 0 && offset <= end).then_some(FramePosition { offset, last_checksum: 0, ..at }))
+}
+
 /// Reads the frame at `at`. Returns `None` unless it is valid and ends at or before `end`.
 pub fn read(file: &dyn File, at: FramePosition, end: u64) -> Result<Option<CheckpointFrame>> {
     let prefix = file.read(at.offset, PREFIX_BYTES)?;

@@ -161,6 +161,16 @@ impl EventStore {
     /// Opens the store and recovers every complete record batch. It reads only what was written
     /// after each partition log's last sync.
     pub fn open(disk: Arc<dyn Disk>, config: EventStoreConfig) -> Result<Self> {
+        Self::open_on_threads(disk, config, 1)
+    }
+
+    /// Like [`Self::open`]. Each stream partition takes a few small reads from the device, and this
+    /// many threads wait for those, the caller's among them.
+    pub fn open_on_threads(
+        disk: Arc<dyn Disk>,
+        config: EventStoreConfig,
+        threads: usize,
+    ) -> Result<Self> {
         let (directory, names) = EventDirectory::open(disk, config)?;
         let (directory, usage) = (Arc::new(directory), Arc::default());
         let mut files = BTreeMap::<_, Vec<_>>::new();
@@ -168,7 +178,18 @@ impl EventStore {
             files.entry(name.file_id().log_id).or_default().push(name);
         }
         let open = |(id, names)| PartitionLog::open(id, names, &directory, &usage);
-        let logs = LogTable::new(files.into_iter().map(open).collect::<Result<_>>()?);
+        let files = Mutex::new(files.into_iter());
+        let open_some =
+            || -> Result<Vec<_>> { std::iter::from_fn(|| files.lock().next()).map(open).collect() };
+        let logs = std::thread::scope(|scope| -> Result<_> {
+            let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, open_some).ok();
+            let (others, mut logs) = (Vec::from_iter((1..threads).map_while(spawn)), open_some()?);
+            for other in others {
+                logs.extend(other.join().expect("a panic ends the process")?);
+            }
+            Ok(logs)
+        })?;
+        let logs = LogTable::new(logs);
         let store = Self {
             directory,
             logs,

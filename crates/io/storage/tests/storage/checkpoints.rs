@@ -47,7 +47,7 @@ pub fn open(disk: &MemoryDisk) -> Result<(Checkpoints, Vec<Bytes>)> {
     files.reuse_files(SALT);
     let blocks = match files.groups()[..] {
         [] => Vec::new(),
-        _ => files.load(PARTITION)?.collect::<Result<_>>()?,
+        _ => files.load(PARTITION)?,
     };
     Ok((files, blocks))
 }
@@ -215,7 +215,7 @@ fn a_directory_that_was_deleted_is_made_again() {
     let (checkpoints, blocks) = (Checkpoints::open(disk.clone()).unwrap(), [noise(0, 100)]);
     std::fs::remove_dir_all(dir.path().join("checkpoints")).unwrap();
     checkpoints.save(PARTITION, true, &blocks, true).unwrap();
-    assert_eq!(Checkpoints::open(disk).unwrap().load(PARTITION).unwrap().count(), 1);
+    assert_eq!(Checkpoints::open(disk).unwrap().load(PARTITION).unwrap().len(), 1);
 }
 
 /// Writes a new file in two calls, so that it takes a spare if there is one.
@@ -319,7 +319,7 @@ fn a_real_file_that_is_read_while_it_grows_and_is_reused_shows_what_was_written(
         assert!(!ends || read(&files).unwrap() == written);
     }
     let loaded = Checkpoints::open(disk).unwrap().load(PARTITION).unwrap();
-    assert!(loaded.map(Result::unwrap).eq(written));
+    assert!(loaded == written);
 }
 
 #[test]

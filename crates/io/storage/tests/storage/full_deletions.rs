@@ -58,5 +58,5 @@ fn an_unused_checkpoint_file_that_cannot_be_deleted_fails_nothing() {
     files.save(group, true, &[noise(3, 300)], false).unwrap();
     files.remove_draft(group).unwrap();
     let blocks = Checkpoints::open(disk).unwrap().load(group).unwrap();
-    assert_eq!(blocks.map(Result::unwrap).collect::<Vec<_>>(), [noise(2, 300)]);
+    assert_eq!(blocks, [noise(2, 300)]);
 }

@@ -78,7 +78,7 @@ impl Cluster {
 
     pub(super) fn open_checkpoints(&mut self, host: HostId) -> Option<(Checkpointer, Files)> {
         let opened = Checkpoints::open(Arc::new(self[host].disk.clone())).and_then(|files| {
-            let load = |group| Ok((group, files.load(group)?.collect::<Result<_, _>>()?));
+            let load = |group| Ok((group, files.load(group)?));
             let loaded = files.groups().into_iter().map(load).collect::<Result<_, Error>>()?;
             let map = files.load_map()?;
             if self.shape.reuses_files {

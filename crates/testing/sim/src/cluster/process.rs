@@ -326,7 +326,8 @@ impl Cluster {
         }
         for (group, blocks) in files {
             let worker = &mut workers[WorkerId::of(group.into(), config.shards).0];
-            worker.load(group, blocks.into_iter(), &mut effects).expect("the file is verified");
+            let checkpoint = worker.decode_checkpoint(group, blocks.into_iter());
+            worker.load(checkpoint.expect("the file is verified"), &mut effects);
         }
         let salvaged = log.salvage();
         let threads = workers.into_iter().map(|mut worker| {
