@@ -93,7 +93,7 @@ async fn check() -> Result<Release, String> {
     let output = output.map_err(|error| error.to_string())?;
     if !output.status.success() {
         let said = String::from_utf8_lossy(&output.stderr);
-        let said = said.lines().find_map(|line| line.strip_prefix("error: "));
+        let said = said.split_once("error: ").map(|(_, why)| why.trim_end());
         return Err(said.map_or_else(|| format!("it ended with {}", output.status), String::from));
     }
     let release: Release =

@@ -17,7 +17,7 @@ use kore_progress::Progress;
 use kore_server::Release;
 use kore_wire::pb::{UpgradeRequest, UpgradeStatus, UpgradeStep};
 use serde::Serialize;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::survey::{ASKED_AT_ONCE, Obstacle, Remainder, Survey, describe};
 use super::version::Versions;
@@ -74,7 +74,12 @@ struct Run<'a> {
 
 impl Upgrade {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
-        let client = connection.open().await?;
+        // An earlier run may have left all nodes starting.
+        let wait = if self.dry_run { Duration::ZERO } else { self.wait };
+        let client = match timeout(wait, connection.open_once_up()).await {
+            Ok(client) => client?,
+            Err(_) => connection.open().await?,
+        };
         let current = client.map().cluster_version;
         if current < ClusterVersion::SWITCHING && self.wanted() > current {
             return Err(
