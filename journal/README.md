@@ -47,6 +47,7 @@ Read these five first:
 | [backup](backup.md) | How is a running cluster backed up as of one instant? | Leaders pause for two round trips while each log gets a Cut, and replicas keep that state in their checkpoint files. An epoch in every message would miss what only clients know. | Stands. |
 | [upgrades](upgrades.md) | How is a running cluster upgraded, and rolled back? | New formats wait for a cluster version, which takes effect once every node has marked its directory. Traced layouts catch unversioned changes. | Replaced, but for the traced layouts. |
 | [upgrades-stop-all-nodes](upgrades-stop-all-nodes.md) | What does an upgrade promise, and how is that tested? | All nodes stop, the version rises by itself, and CI opens what earlier releases wrote. | Stands. |
+| [upgrade-by-one-command](upgrade-by-one-command.md) | How do all nodes switch with no failed call? | Each prepares a quick start, and then runs the installed program in place. | Stands. |
 | [tagged-records](tagged-records.md) | How can the map gain a field? | It is stored in MessagePack with names. Old layouts are frozen types, which are converted by name. | Stands. |
 | [placement](placement.md) | Where do replicas go? | On consecutive nodes of a ring, so that few pairs of failures cost a partition its quorum. A dead node stays a member. | Stands. |
 | [changing-racks](changing-racks.md) | Can a member change its rack? | Yes, at a restart. Balancing waits while only some nodes have one. | Stands. |
