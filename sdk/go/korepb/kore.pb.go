@@ -107,9 +107,10 @@ var File_kore_v1_kore_proto protoreflect.FileDescriptor
 
 const file_kore_v1_kore_proto_rawDesc = "" +
 	"\n" +
-	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x16kore/v1/recovery.proto\x1a\x14kore/v1/stream.proto\x1a\x12kore/v1/user.proto\"#\n" +
+	"\x12kore/v1/kore.proto\x12\akore.v1\x1a\x16kore/v1/activity.proto\x1a\x13kore/v1/batch.proto\x1a\x12kore/v1/call.proto\x1a\x15kore/v1/cluster.proto\x1a\x13kore/v1/group.proto\x1a\x16kore/v1/recovery.proto\x1a\x14kore/v1/stream.proto\x1a\x15kore/v1/upgrade.proto\x1a\x12kore/v1/user.proto\"#\n" +
 	"\rBackupMessage\x12\x12\n" +
-	"\x04body\x18\x01 \x01(\fR\x04body2\xf3\t\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body2\xaf\n" +
+	"\n" +
 	"\x04Kore\x125\n" +
 	"\x05Batch\x12\x15.kore.v1.BatchRequest\x1a\x15.kore.v1.CallResponse\x121\n" +
 	"\x03Get\x12\x13.kore.v1.GetRequest\x1a\x15.kore.v1.CallResponse\x12=\n" +
@@ -133,7 +134,8 @@ const file_kore_v1_kore_proto_rawDesc = "" +
 	"\tTrustDisk\x12\x19.kore.v1.TrustDiskRequest\x1a\r.kore.v1.Unit\x12K\n" +
 	"\fAcceptClocks\x12\x1c.kore.v1.AcceptClocksRequest\x1a\x1d.kore.v1.AcceptClocksResponse\x121\n" +
 	"\aRebuild\x12\x17.kore.v1.RebuildRequest\x1a\r.kore.v1.Unit\x12F\n" +
-	"\rListUnsettled\x12\x1d.kore.v1.ListUnsettledRequest\x1a\x16.kore.v1.UnsettledList\x128\n" +
+	"\rListUnsettled\x12\x1d.kore.v1.ListUnsettledRequest\x1a\x16.kore.v1.UnsettledList\x12:\n" +
+	"\aUpgrade\x12\x17.kore.v1.UpgradeRequest\x1a\x16.kore.v1.UpgradeStatus\x128\n" +
 	"\x06Backup\x12\x16.kore.v1.BackupMessage\x1a\x16.kore.v1.BackupMessageB@\n" +
 	"\x11dev.kore.proto.v1B\tKoreProtoP\x01Z\x1eexample.com/kore/sdk/go/korepbb\x06proto3"
 
@@ -170,18 +172,20 @@ var file_kore_v1_kore_proto_goTypes = []any{
 	(*AcceptClocksRequest)(nil),  // 16: kore.v1.AcceptClocksRequest
 	(*RebuildRequest)(nil),       // 17: kore.v1.RebuildRequest
 	(*ListUnsettledRequest)(nil), // 18: kore.v1.ListUnsettledRequest
-	(*CallResponse)(nil),         // 19: kore.v1.CallResponse
-	(*FetchResponse)(nil),        // 20: kore.v1.FetchResponse
-	(*Push)(nil),                 // 21: kore.v1.Push
-	(*GroupResponse)(nil),        // 22: kore.v1.GroupResponse
-	(*GroupList)(nil),            // 23: kore.v1.GroupList
-	(*UserList)(nil),             // 24: kore.v1.UserList
-	(*ClusterDescription)(nil),   // 25: kore.v1.ClusterDescription
-	(*NodeStatus)(nil),           // 26: kore.v1.NodeStatus
-	(*NodeSizes)(nil),            // 27: kore.v1.NodeSizes
-	(*NodeActivity)(nil),         // 28: kore.v1.NodeActivity
-	(*AcceptClocksResponse)(nil), // 29: kore.v1.AcceptClocksResponse
-	(*UnsettledList)(nil),        // 30: kore.v1.UnsettledList
+	(*UpgradeRequest)(nil),       // 19: kore.v1.UpgradeRequest
+	(*CallResponse)(nil),         // 20: kore.v1.CallResponse
+	(*FetchResponse)(nil),        // 21: kore.v1.FetchResponse
+	(*Push)(nil),                 // 22: kore.v1.Push
+	(*GroupResponse)(nil),        // 23: kore.v1.GroupResponse
+	(*GroupList)(nil),            // 24: kore.v1.GroupList
+	(*UserList)(nil),             // 25: kore.v1.UserList
+	(*ClusterDescription)(nil),   // 26: kore.v1.ClusterDescription
+	(*NodeStatus)(nil),           // 27: kore.v1.NodeStatus
+	(*NodeSizes)(nil),            // 28: kore.v1.NodeSizes
+	(*NodeActivity)(nil),         // 29: kore.v1.NodeActivity
+	(*AcceptClocksResponse)(nil), // 30: kore.v1.AcceptClocksResponse
+	(*UnsettledList)(nil),        // 31: kore.v1.UnsettledList
+	(*UpgradeStatus)(nil),        // 32: kore.v1.UpgradeStatus
 }
 var file_kore_v1_kore_proto_depIdxs = []int32{
 	1,  // 0: kore.v1.Kore.Batch:input_type -> kore.v1.BatchRequest
@@ -205,31 +209,33 @@ var file_kore_v1_kore_proto_depIdxs = []int32{
 	16, // 18: kore.v1.Kore.AcceptClocks:input_type -> kore.v1.AcceptClocksRequest
 	17, // 19: kore.v1.Kore.Rebuild:input_type -> kore.v1.RebuildRequest
 	18, // 20: kore.v1.Kore.ListUnsettled:input_type -> kore.v1.ListUnsettledRequest
-	0,  // 21: kore.v1.Kore.Backup:input_type -> kore.v1.BackupMessage
-	19, // 22: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
-	19, // 23: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
-	19, // 24: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
-	19, // 25: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
-	19, // 26: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
-	19, // 27: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
-	19, // 28: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
-	20, // 29: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
-	21, // 30: kore.v1.Kore.Tail:output_type -> kore.v1.Push
-	22, // 31: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
-	23, // 32: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
-	19, // 33: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
-	24, // 34: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
-	25, // 35: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
-	26, // 36: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
-	27, // 37: kore.v1.Kore.NodeSizes:output_type -> kore.v1.NodeSizes
-	28, // 38: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
-	13, // 39: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
-	29, // 40: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.AcceptClocksResponse
-	13, // 41: kore.v1.Kore.Rebuild:output_type -> kore.v1.Unit
-	30, // 42: kore.v1.Kore.ListUnsettled:output_type -> kore.v1.UnsettledList
-	0,  // 43: kore.v1.Kore.Backup:output_type -> kore.v1.BackupMessage
-	22, // [22:44] is the sub-list for method output_type
-	0,  // [0:22] is the sub-list for method input_type
+	19, // 21: kore.v1.Kore.Upgrade:input_type -> kore.v1.UpgradeRequest
+	0,  // 22: kore.v1.Kore.Backup:input_type -> kore.v1.BackupMessage
+	20, // 23: kore.v1.Kore.Batch:output_type -> kore.v1.CallResponse
+	20, // 24: kore.v1.Kore.Get:output_type -> kore.v1.CallResponse
+	20, // 25: kore.v1.Kore.EndOffset:output_type -> kore.v1.CallResponse
+	20, // 26: kore.v1.Kore.Inspect:output_type -> kore.v1.CallResponse
+	20, // 27: kore.v1.Kore.Cancel:output_type -> kore.v1.CallResponse
+	20, // 28: kore.v1.Kore.Scan:output_type -> kore.v1.CallResponse
+	20, // 29: kore.v1.Kore.Pipeline:output_type -> kore.v1.CallResponse
+	21, // 30: kore.v1.Kore.Fetch:output_type -> kore.v1.FetchResponse
+	22, // 31: kore.v1.Kore.Tail:output_type -> kore.v1.Push
+	23, // 32: kore.v1.Kore.Group:output_type -> kore.v1.GroupResponse
+	24, // 33: kore.v1.Kore.ListGroups:output_type -> kore.v1.GroupList
+	20, // 34: kore.v1.Kore.AlterCluster:output_type -> kore.v1.CallResponse
+	25, // 35: kore.v1.Kore.ListUsers:output_type -> kore.v1.UserList
+	26, // 36: kore.v1.Kore.Describe:output_type -> kore.v1.ClusterDescription
+	27, // 37: kore.v1.Kore.NodeStatus:output_type -> kore.v1.NodeStatus
+	28, // 38: kore.v1.Kore.NodeSizes:output_type -> kore.v1.NodeSizes
+	29, // 39: kore.v1.Kore.NodeActivity:output_type -> kore.v1.NodeActivity
+	13, // 40: kore.v1.Kore.TrustDisk:output_type -> kore.v1.Unit
+	30, // 41: kore.v1.Kore.AcceptClocks:output_type -> kore.v1.AcceptClocksResponse
+	13, // 42: kore.v1.Kore.Rebuild:output_type -> kore.v1.Unit
+	31, // 43: kore.v1.Kore.ListUnsettled:output_type -> kore.v1.UnsettledList
+	32, // 44: kore.v1.Kore.Upgrade:output_type -> kore.v1.UpgradeStatus
+	0,  // 45: kore.v1.Kore.Backup:output_type -> kore.v1.BackupMessage
+	23, // [23:46] is the sub-list for method output_type
+	0,  // [0:23] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -247,6 +253,7 @@ func file_kore_v1_kore_proto_init() {
 	file_kore_v1_group_proto_init()
 	file_kore_v1_recovery_proto_init()
 	file_kore_v1_stream_proto_init()
+	file_kore_v1_upgrade_proto_init()
 	file_kore_v1_user_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
