@@ -197,6 +197,25 @@ fn a_damaged_file_is_reported_once() {
 }
 
 #[test]
+fn blocks_are_loaded_once_unless_one_proves_to_be_damaged() {
+    let (disk, blocks) = (MemoryDisk::new(), Vec::from_iter((0..6).map(|it| noise(it, 20_000))));
+    let files = open(&disk).unwrap().0;
+    for (nth, checkpoint) in blocks.chunks(2).enumerate() {
+        files.save(PARTITION, nth == 0, checkpoint, true).unwrap();
+    }
+    let attempts = || {
+        let (files, mut counts) = (Checkpoints::open(Arc::new(disk.clone())).unwrap(), Vec::new());
+        files.load_with(PARTITION, |blocks| counts.push(blocks.count())).unwrap();
+        counts
+    };
+    assert_eq!(attempts(), [6]);
+    disk.flip_bit(&disk.files()[0].0, 8 * 55_000);
+    assert_eq!(attempts(), [2, 2]);
+    assert_eq!(attempts(), [2]);
+    assert_eq!(open(&disk).unwrap().1, blocks[..2]);
+}
+
+#[test]
 fn a_read_from_a_position_that_is_at_no_frame_is_not_taken_for_damage() {
     let (files, blocks) = (open(&MemoryDisk::new()).unwrap().0, [noise(0, 100), noise(1, 100)]);
     files.save(PARTITION, true, &blocks, true).unwrap();

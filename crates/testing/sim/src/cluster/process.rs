@@ -128,6 +128,12 @@ impl Cluster {
         }
     }
 
+    /// As an upgrade does before the switch.
+    pub fn prepare_quick_start(&mut self, host: HostId) {
+        let workers = self.running(host).workers();
+        workers.for_each(|worker| self.post(host, worker, Input::RestartsSoon(true)));
+    }
+
     /// As `SIGTERM` does, but it is for the caller to end the process.
     pub fn begin_stopping(&mut self, host: HostId) {
         if let HostState::Running(process) = &mut self[host].state {

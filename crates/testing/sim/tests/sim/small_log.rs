@@ -47,6 +47,21 @@ fn the_log_stays_small_while_all_followers_keep_up() -> Judgement {
     story.world.recover_and_judge()
 }
 
+#[test]
+fn nodes_that_restart_soon_shorten_their_logs_and_lose_nothing() -> Judgement {
+    let mut story = story()?;
+    let hosts = [story.leader, story.b, story.c];
+    write(&mut story, WRITES, [])?;
+    let usual = write(&mut story, WRITES, hosts)?;
+    hosts.into_iter().for_each(|host| story.world.cluster.prepare_quick_start(host));
+    write(&mut story, WRITES / 4, [])?;
+    let short = write(&mut story, WRITES, hosts)?;
+    assert!(short.iter().zip(usual).all(|(&short, usual)| short < usual), "{short:?} {usual:?}");
+    hosts.into_iter().for_each(|host| story.world.cluster.finish_stopping(host));
+    story.world.run_for(10 * A_MOMENT)?;
+    story.world.recover_and_judge()
+}
+
 /// Starts B, and returns whether it caught up with no snapshot.
 fn b_catches_up_from_the_log(story: &mut Story) -> Judgement<bool> {
     let (chunks, b) = (story.chunks.clone(), story.b);
@@ -76,6 +91,17 @@ fn the_log_grows_for_an_absent_follower_and_shrinks_once_that_has_caught_up() ->
     write(&mut story, WRITES / 4, [])?;
     let largest = write(&mut story, WRITES, [leader, b, c])?;
     assert!(largest.iter().all(|&bytes| bytes < SMALL_BYTES), "{largest:?}");
+    story.world.recover_and_judge()
+}
+
+#[test]
+fn nodes_that_restart_soon_keep_the_entries_that_an_absent_follower_lacks() -> Judgement {
+    let mut story = story()?;
+    write(&mut story, WRITES, [])?;
+    story.world.cluster.kill(story.b);
+    [story.leader, story.c].into_iter().for_each(|it| story.world.cluster.prepare_quick_start(it));
+    write(&mut story, WRITES, [])?;
+    assert!(b_catches_up_from_the_log(&mut story)?);
     story.world.recover_and_judge()
 }
 
