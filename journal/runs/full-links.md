@@ -22,7 +22,7 @@ On loopback, twenty groups read 1,000 events a second of 4 KB, with the builds i
 
 ## With relays
 
-Each figure is one run, with a load average of 120 to 210, and the old and new builds in turn. No update failed, and every answer was verified. Some runs were cut to 22 to 30 s, with the same fault.
+Each figure is one run, with a load average of 120 to 210. The old and new builds took turns twice in each of the first two trials. No update failed, and every answer was verified. Some runs were cut to 22 to 30 s, with the same fault.
 The middle column has [relays](../relays.md), but not the three fixes that followed.
 
 | trial | figure, in s | before | relays alone | now | the last run, of the same program |
@@ -34,7 +34,7 @@ The middle column has [relays](../relays.md), but not the three fixes that follo
 | `two-in-a-row` | late, at each failure | | | 0.20 and 0.86 | |
 | `big-events` | consumers' p99 | | | 0.26 | |
 
-- **The four last runs ran together,** and their writers' medians were twice the usual. The likely cause is a machine too short of cores for the nodes, but that was not shown.
+- **The four last runs ran together,** and their writers' medians were twice the usual. The load generator's own p99 of lateness was 27 to 51 ms, against 1 or 2 in the four before, so the machine was likely too short of cores.
 - **In both late runs of `hot-leader`,** the new leader's limit on bulk fell to 2 or 3 MB/s while it was short of packets. That likely held back the readers of its other partitions.
 - **With `packets=9000`,** feeds stayed at a follower whose limit was 2 to 16 MB/s, while the other was idle. Commit `7c853be0` moves such a feed. It compiles, has never run, and is kept only in the history.
 - **An empty node at 20 ms** still gets 156 MB/s, or 178 until its last chunk. Each of its two connections was at times held by the kernel's 4 MiB of send buffer.
