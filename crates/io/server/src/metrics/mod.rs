@@ -16,7 +16,7 @@ use kore_model::{Instant, NotAttempted, Resource, Response};
 use kore_node::JobKind;
 
 pub use self::counter::{BUCKET_BOUNDS_MICROS, Counter, Distribution, Histogram};
-pub use self::threads::{all_threads, local, total, total_distribution};
+pub use self::threads::{ThreadMetrics, all_threads, local, total, total_distribution};
 
 /// The values of metric labels. This one is indexed by [`JobKind`].
 pub const OUTCOMES: [&str; 4] = ["ok", "aborted", "not_attempted", "unknown"];

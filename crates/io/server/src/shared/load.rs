@@ -14,7 +14,7 @@ use serde::Deserialize;
 
 use super::inbox::Inbox;
 use super::pacing::{self, Workload};
-use crate::metrics::{self, KINDS, SOCKET_KINDS};
+use crate::metrics::{self, SOCKET_KINDS, ThreadMetrics};
 
 /// The commit time is the least of this many samples, so that a failover does not make commits look
 /// slow.
@@ -214,10 +214,13 @@ impl Totals {
                 + metrics::total(|it| &it.received[link].calls)
         };
         // Questions about a term are left out, so that inviting them does not raise the rate.
-        let kinds = (0..KINDS.len()).filter(|&kind| kind != JobKind::Term as usize);
-        let requests = |kind: usize| metrics::total_distribution(|it| &it.latency[kind]).count();
+        let requests = |thread: &ThreadMetrics| {
+            let kinds = thread.requests.iter().enumerate();
+            let counted = kinds.filter(|&(kind, _)| kind != JobKind::Term as usize);
+            counted.flat_map(|(_, outcomes)| outcomes).map(|it| it.get()).sum::<u64>()
+        };
         Self {
-            requests: kinds.map(requests).sum(),
+            requests: metrics::all_threads().into_iter().map(requests).sum(),
             at: Instant::now(),
             cpu: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
             socket_calls: (0..SOCKET_KINDS.len()).map(calls).sum(),
