@@ -1,6 +1,6 @@
 # When a shard naps
 
-**A shard with a core of its own naps only near its capacity: not at all below 10,000 requests a second, and for 450 µs from 20,000. A node that is short of cores or packets is paced as before.
+**A shard with a core of its own naps only near its capacity: not at all below 10,000 requests a second, and for up to 450 µs from 20,000. A node that is short of cores or packets is paced as before.
 On a slow network, a node with room also spends CPU to save round trips. No shard polls.**
 
 ## The problem
@@ -54,7 +54,31 @@ While heartbeats take over 1 ms, the node is not crowded, and a shard has under 
 
 A heartbeat's round trip includes the threads at both ends. Under load it was 450 to 700 µs on loopback, and about 1,750 with 1 ms added.
 
-The flusher of a slow disk was woken by every shard's iteration, though it could begin only four flushes in a sync's time. It ran or waited for a core for 60% of the time. It is now woken only when it lacks chunks.
+The flusher of a slow disk was woken by every shard's iteration, though it could begin only four flushes in a sync's time. It is now woken only when it lacks chunks. Its CPU for an update fell from 19 µs to 9,
+and its wait for a core from 17 to 5, between two hosts. The gain in latency was not measured by itself.
+
+## The result across zones
+
+These are verified runs of 7 s after 5 on another Zen 3 VM, on its disk, with plain builds in turn. So no key had begun to expire. Old is `aee78dda` with the mend of `--network-delay`. New has all of the above, and also
+the cheaper commit path. The host stole at most a second from each. Cells are p50 / p99 in ms, and then the nodes' µs for an update.
+
+| offered | | | | |
+|--:|---|---|---|---|
+| 50,000 | old | 15.7 / 23.3; 298 | 15.7 / 20.1; 291 | 15.4 / 19.5; 283 |
+| | **new** | 10.9 / 14.4; 360 | 10.9 / 14.9; 361 | 10.9 / 15.3; 362 |
+| | new, with remote coordinators as before | 11.2 / 15.0; 368 | 11.0 / 16.9; 364 | |
+| | new, with eight flushes at once, not four | 10.9 / 15.8; 380 | | |
+| | new, with seven threads in the generator, not five | 10.7 / 15.8; 361 | | |
+| 60,000 | new | 11.6 / **21.2**; 307 | | |
+| 100,000 | new | 15.3 / 19.8; 137 | | |
+
+**The price is CPU at a middling load:** a quarter more than the old build at 50,000. Keeping a hot home's batches at home gains only 0.1 to 0.3 ms of the median.
+At 60,000 the generator started a hundredth of its updates 1.9 ms late or more. Its five threads had 12,000 updates a second each, and gets in one round trip.
+
+That host then began to steal, up to 570 s from a run. So **the new rule has no figure in memory,** at 130,000 or at 200,000. In the first sweep, no period let the slow host commit 200,000. Its shards took 77 µs for an update and
+the generator 55, and both were saturated. The shards' profile was flat: `memmove` had about 5%, and no function of the kernel's had over 4%.
+
+At 1,000 a second the old build had medians of 3.5, 6.4 and 3.8 ms, and the new one 3.0, 5.8 and 4.8, while the host stole 8 to 31 s from each run. The period is zero there in both.
 
 ## Small machines
 
@@ -70,5 +94,9 @@ Eight cores, shared by three nodes and the generator, at 40,000 a second on a di
 
 So each node on a shared host now leaves a core free of shards. One shard needs few groups, but 18 cannot carry forty nodes, and the number is for good. So only a cluster that is founded on one host gets 18. Three small
 machines still get 48, as they may be the start of something large. The status says when a cluster has more nodes than groups.
+
+With those defaults and a period of 450 µs, one run of 20 s after the full warm-up had a p50 / p99 of **12.7 / 39.6 ms,** and the shards were 91% busy. The host stole from two further runs, which fell behind.
+The runs that had passed had periods under 250 µs, but were also too short for keys to expire. So the full period is now 200 µs times the root of the number of shards, which fits those runs and the best at five shards.
+**That was not run on a quiet machine.** On six cores of a busy one, runs with 200 and 450 µs differed less than two with the same.
 
 Huge pages needed three shards. They now need that or 6 GiB. With no such condition, nodes of two shards and 4 GiB grew by about 170 MiB at their first load.

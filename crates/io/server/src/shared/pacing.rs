@@ -26,9 +26,12 @@ use parking_lot::Mutex;
 use crate::os::clock;
 use crate::os::machine::ThreadUsage;
 
-/// The period grows to this length between these numbers of requests a second for each shard. The
+/// The full period grows as the root of the number of shards, between these lengths. A lone shard's
+/// iterations fill sooner, because it passes nothing to another.
+const FULL_PERIOD_MIN: Duration = Duration::from_micros(200);
+const FULL_PERIOD_MAX: Duration = Duration::from_micros(450);
+/// The period grows to its full length between these numbers of requests a second for each shard. The
 /// second is about two thirds of a shard's capacity.
-const FULL_PERIOD: Duration = Duration::from_micros(450);
 const REQUEST_RATE: Range<f64> = 10_000.0..20_000.0;
 /// The least period of a crowded node.
 const CROWDED_PERIOD: Duration = Duration::from_micros(250);
@@ -120,7 +123,8 @@ impl Demand {
             ramp(self.workload.request_rate, REQUEST_RATE) * ramp(self.requests, REQUESTS);
         let crowded =
             CROWDED_PERIOD.mul_f64(self.crowding()) + STRETCH_MAX.mul_f64(self.shortage());
-        FULL_PERIOD.mul_f64(fullness).max(crowded).mul_f64(self.level(shards))
+        let full = FULL_PERIOD_MIN.mul_f64((shards as f64).sqrt()).min(FULL_PERIOD_MAX);
+        full.mul_f64(fullness).max(crowded).mul_f64(self.level(shards))
     }
 }
 
@@ -240,7 +244,8 @@ mod tests {
     fn shards_with_cores_of_their_own_are_paced_only_near_their_capacity() {
         let periods =
             [6_000.0, 15_000.0, 30_000.0].map(|it| period_at(6, [5.7, 0.0], 500, at_rate(it)));
-        assert_eq!(periods, [Duration::ZERO, FULL_PERIOD / 2, FULL_PERIOD]);
+        assert_eq!(periods, [Duration::ZERO, FULL_PERIOD_MAX / 2, FULL_PERIOD_MAX]);
+        assert_eq!(period_at(1, [0.9, 0.0], 500, at_rate(30_000.0)), FULL_PERIOD_MIN);
     }
 
     #[test]
@@ -256,7 +261,7 @@ mod tests {
 
     #[test]
     fn a_node_is_paced_most_when_its_threads_wait_for_cores() {
-        assert!(period_at(1, [0.2, 0.4], 8, at_rate(1_000.0)) > FULL_PERIOD);
+        assert!(period_at(1, [0.2, 0.4], 8, at_rate(1_000.0)) > FULL_PERIOD_MAX);
     }
 
     #[test]
