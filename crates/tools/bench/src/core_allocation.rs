@@ -48,7 +48,7 @@ impl CoreAllocation {
     /// The gateways go beyond their share if they would have under three quarters of those `wanted`,
     /// for they would then fall behind.
     fn without_shards(self, wanted: usize) -> Self {
-        let count = self.gateways.len().max(wanted * 3 / 4);
+        let count = std::env::var("K_GATEWAYS").map_or(self.gateways.len().max(wanted * 3 / 4), |it| it.parse().unwrap());
         let mut others = [self.shards.concat(), self.others, self.gateways].concat();
         let gateways = others.split_off(others.len() - count.min(others.len() / 2));
         Self { shards: Vec::new(), gateways, others }

@@ -165,7 +165,7 @@ impl Flusher {
     fn dispatch(&mut self, task: FlushTask) {
         if !self.sync_times.is_disk_slow() && task.number == self.finished {
             self.finish_in_order(self.device.sync(task));
-            pacing::sleep_after_iteration(self.last_began);
+            pacing::sleep_after_flush(self.last_began);
         } else {
             self.syncers[(task.number % SYNCERS) as usize].send(task).expect("syncers never end");
         }

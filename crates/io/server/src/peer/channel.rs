@@ -104,6 +104,7 @@ impl Channels {
     pub(super) fn review_budget(&self, round_trip: Duration, load: &NodeLoad) {
         let mut budget = self.budget.lock();
         budget.round_trip = round_trip;
+        crate::shared::pacing::RTT.store(round_trip.as_micros() as u64, std::sync::atomic::Ordering::Relaxed);
         load.set_short_of_packets(budget.is_short(clock::instant()));
     }
 

@@ -59,6 +59,7 @@ struct Demand {
     running: f64,
     waiting: f64,
     requests: f64,
+    logged: u64,
     sampled: kore_model::Instant,
     unsampled: ThreadUsage,
 }
@@ -83,10 +84,27 @@ impl Demand {
 
     fn period(&self, shards: usize) -> Duration {
         let shortage = ramp(self.waiting / self.running.max(f64::EPSILON), WAIT_RATIO);
-        let usual = PERIOD_MAX.mul_f64(ramp(self.requests, REQUESTS).max(shortage));
-        (usual + STRETCH_MAX.mul_f64(shortage)).mul_f64(self.level(shards))
+        let usual = micros(&K_PERIOD, PERIOD_MAX).mul_f64(ramp(self.requests, REQUESTS)).max(micros(&K_SHORT, PERIOD_MAX).mul_f64(shortage));
+        (usual + micros(&K_STRETCH, STRETCH_MAX).mul_f64(shortage)).mul_f64(self.level(shards))
     }
 }
+
+macro_rules! knobs {
+    ($($name:ident)*) => {$(
+        pub static $name: std::sync::LazyLock<Option<u64>> =
+            std::sync::LazyLock::new(|| std::env::var(stringify!($name)).ok()?.parse().ok());
+    )*};
+}
+knobs!(K_PERIOD K_STRETCH K_SHORT K_ROUND K_FLUSH K_SPIN K_LOG);
+
+pub fn micros(knob: &Option<u64>, usual: Duration) -> Duration {
+    knob.map_or(usual, Duration::from_micros)
+}
+
+pub fn sleep_after_flush(began: Instant) {
+    sleep_for_about(micros(&K_FLUSH, period()).saturating_sub(began.elapsed()));
+}
+pub static RTT: AtomicU64 = AtomicU64::new(0);
 
 /// Rises from 0 at the start of the range to 1 at its end.
 fn ramp(value: f64, range: Range<f64>) -> f64 {
@@ -106,6 +124,12 @@ pub fn record_usage(usage: ThreadUsage, shards: usize) {
     CORES_WANTED.store((demand.running + demand.waiting).to_bits(), Relaxed);
     MEAN_IN_FLIGHT.store(demand.requests.to_bits(), Relaxed);
     LOAD_LEVEL.store(demand.level(shards).to_bits(), Relaxed);
+    if let Some(id) = *K_LOG && demand.sampled.0 / 1_000_000 != demand.logged {
+        use std::io::Write;
+        demand.logged = demand.sampled.0 / 1_000_000;
+        let line = format!("{} {shards} {:.2} {:.2} {:.0} {} {}\n", std::process::id(), demand.running, demand.waiting, demand.requests, demand.period(shards).as_micros(), RTT.load(Relaxed));
+        _ = std::fs::OpenOptions::new().append(true).create(true).open(format!("/dev/shm/pace-log-{id}")).unwrap().write_all(line.as_bytes());
+    }
     PERIOD_MICROS.store(demand.period(shards).as_micros() as u64, Relaxed);
 }
 
@@ -119,7 +143,7 @@ pub fn period() -> Duration {
 /// The least time between two entries of a group, or two of its rounds of ReadIndex.
 pub fn round() -> Duration {
     let period = period();
-    period + period.min(ROUND_EXTRA)
+    period + period.min(micros(&K_ROUND, ROUND_EXTRA))
 }
 
 /// Sleeps for the rest of the period of the iteration that `began` then.

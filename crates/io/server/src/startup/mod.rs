@@ -101,7 +101,7 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     clock::set_sync_source(options.clock_sync.clone());
     crate::os::restart::prepare();
     machine::pin_to_cores(&options.other_cores);
-    if options.cores >= PREFAULT_CORES_MIN {
+    if options.cores >= PREFAULT_CORES_MIN || std::env::var_os("K_HUGE").is_some() {
         kore_heap::start_prefaulter(options.memory_limit).map_err(Error::Thread)?;
     }
     let peers = runtime("kore-peers", 1, || {})?;

@@ -122,6 +122,17 @@ fn run_until(
             let exact = tasks.iter().filter_map(|task| task.next_due()).min();
             let held = tasks.iter().filter_map(|task| task.held_until());
             let deadlines = Deadlines { rough: held.fold(ticker.next(), Instant::min), exact };
+            if let Some(spin) = pacing::K_SPIN.filter(|_| may_pace && tasks.len() == 1 && !pacing::is_idle()) {
+                let until = (Instant::now() + Duration::from_micros(spin)).min(deadlines.rough);
+                let is_over = loop {
+                    pollers[0].poll(&mut events[0]);
+                    let now = Instant::now();
+                    if !events[0].is_empty() || tasks[0].has_work() || exact.is_some_and(|it| now + crate::os::clock::TIMER_SLACK >= it) { break true }
+                    if now >= until { break false }
+                    std::thread::yield_now();
+                };
+                if is_over { continue }
+            }
             poller::wait(&pollers, &mut events, deadlines, || tasks.iter().any(|it| it.has_work()));
         }
     }

@@ -52,6 +52,7 @@ impl ExecutorPool {
     ) -> io::Result<Vec<Executor>> {
         let load = per_second as f64 / (self.per_executor * executors as u64) as f64;
         let period = if load < 0.25 { Duration::ZERO } else { self.period.mul_f64(load.min(2.0)) };
+        let period = std::env::var(format!("K_{}", self.name.to_uppercase())).map_or(period, |it| Duration::from_micros(it.parse().unwrap()));
         (0..executors)
             .map(|_| Executor::open(self.name, period, own_cores.next().unwrap_or_default()))
             .collect()
