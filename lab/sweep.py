@@ -44,7 +44,7 @@ for config in sys.argv[2:]:
         if re.match(r"[A-Z_]+=", word): env.update([word.split("=", 1)])
         elif word == "mem": flags += ["--dir", "/dev/shm"]
         elif word == "short": flags += ["--warm-up", "35s", "--duration", "15s", "--preload", "500000"]
-        elif word == "tiny": flags += ["--warm-up", "6s", "--duration", "8s", "--preload", "100000"]
+        elif word == "tiny": flags += ["--warm-up", "5s", "--duration", "7s", "--preload", "100000"]
         elif word.startswith("bin:"): kore = word[4:]
         elif word.startswith("cpus:"): prefix = ["taskset", "-c", word[5:]]
         elif re.fullmatch(r"\d+k", word): flags += ["--rate", word[:-1] + "000"]
@@ -74,8 +74,8 @@ for config in sys.argv[2:]:
           "B", n("device_bytes_per_update"), "st", round(steal() - stolen), *([] if r["verified"] else ["UNVERIFIED"]), *([f"failed {r['failed']}"] if r["failed"] else []), flush=True)
     lines = [l.split() for l in open(log)]; os.remove(log)
     mid = lambda rows: [sorted(float(r[i]) for r in rows)[len(rows) // 2] for i in range(1, 7)]
-    if lines: print("   ", " / ".join("s%d %.1f+%.2f q%d P%d r%d" % tuple(mid([l for l in lines if l[0] == pid][-9:-3])) for pid in sorted({l[0] for l in lines}))[:110], flush=True)
-    if "secs" in words: open("/tmp/pace.out", "w").write(text)
+    if lines: print("   ", " / ".join("s%d %.1f+%.2f q%d P%d r%d" % tuple(mid([l for l in lines if l[0] == pid][-7:-3] or lines)) for pid in sorted({l[0] for l in lines}))[:110], flush=True)
+    if "secs" in words: print("   ", " ".join(f"{min(it or 0, 999):.0f}" for it in r["p99_ms_by_second"]), flush=True)
     if "d" in words:
         print("   s:gap,MB,discard,kflush,kwrites,us", " ".join(f"{t}:{s[0]:.0f},{s[1]:.0f},{s[2]:.0f},{s[4]/1e3:.0f},{s[5]/1e3:.0f},{s[6]*1e3/max(s[5],1):.0f}" for t, s in sorted(seconds.items()) if t > 20 and (s[0] > 15 or t % 16 == 0))[:600])
         print("  ", {k: v for k, v in r.items() if "bytes" in k and isinstance(v, dict)})
