@@ -29,7 +29,7 @@ use crate::shared::pacing;
 use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
-const SYNCERS: u64 = 4;
+static K_SYNCERS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_SYNCERS").map_or(4, |it| it.parse().unwrap()));
 const SIZE_CHECKS_PER_LOG: u64 = 64;
 const LOAN_BYTES_MAX: u64 = 256 << 10;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
@@ -100,7 +100,7 @@ impl Flusher {
             spawn("syncer", work).map(|()| syncer)
         };
         let flusher = Self {
-            syncers: (0..SYNCERS).map(start_syncer).collect::<Result<_, _>>()?,
+            syncers: (0..*K_SYNCERS).map(start_syncer).collect::<Result<_, _>>()?,
             by_worker: node.inboxes.iter().map(|_| Vec::new()).collect(),
             wal,
             queue,
@@ -128,7 +128,7 @@ impl Flusher {
                 FlusherWork::Chunks { chunks, writers, repaired } => {
                     let (number, took) = (self.begun, Duration::ZERO);
                     assert!(
-                        number - self.finished < SYNCERS,
+                        number - self.finished < *K_SYNCERS,
                         "each flush in progress has a syncer"
                     );
                     (self.begun, self.last_began) = (number + 1, Instant::now());
@@ -157,8 +157,8 @@ impl Flusher {
         match self.begun - self.finished {
             0 => Some(self.last_began),
             _ if !self.sync_times.is_disk_slow() => None,
-            under_way if under_way == SYNCERS || !self.wal.may_begin() => None,
-            _ => Some(self.last_began + self.sync_times.mean() / SYNCERS as u32),
+            under_way if under_way == *K_SYNCERS || !self.wal.may_begin() => None,
+            _ => Some(self.last_began + self.sync_times.mean() / *K_SYNCERS as u32),
         }
     }
 
@@ -167,7 +167,7 @@ impl Flusher {
             self.finish_in_order(self.device.sync(task));
             pacing::sleep_after_iteration(self.last_began);
         } else {
-            self.syncers[(task.number % SYNCERS) as usize].send(task).expect("syncers never end");
+            self.syncers[(task.number % *K_SYNCERS) as usize].send(task).expect("syncers never end");
         }
     }
 

@@ -80,6 +80,7 @@ struct Demand {
     running: f64,
     waiting: f64,
     requests: f64,
+    logged: u64,
     workload: Workload,
     sampled: kore_model::Instant,
     unsampled: ThreadUsage,
@@ -120,9 +121,18 @@ impl Demand {
             ramp(self.workload.request_rate, REQUEST_RATE) * ramp(self.requests, REQUESTS);
         let crowded =
             CROWDED_PERIOD.mul_f64(self.crowding()) + STRETCH_MAX.mul_f64(self.shortage());
-        FULL_PERIOD.mul_f64(fullness).max(crowded).mul_f64(self.level(shards))
+        K_FULL.map_or(FULL_PERIOD, Duration::from_micros).mul_f64(fullness).max(crowded).mul_f64(self.level(shards))
     }
 }
+
+macro_rules! knobs {
+    ($($name:ident)*) => {$(
+        pub static $name: std::sync::LazyLock<Option<u64>> =
+            std::sync::LazyLock::new(|| std::env::var(stringify!($name)).ok()?.parse().ok());
+    )*};
+}
+knobs!(K_FULL K_LOG);
+pub static DELAY: AtomicU64 = AtomicU64::new(0);
 
 /// Rises from 0 at the start of the range to 1 at its end.
 fn ramp(value: f64, range: Range<f64>) -> f64 {
@@ -142,6 +152,12 @@ pub fn record_usage(usage: ThreadUsage, shards: usize) {
     CORES_WANTED.store((demand.running + demand.waiting).to_bits(), Relaxed);
     MEAN_IN_FLIGHT.store(demand.requests.to_bits(), Relaxed);
     LOAD_LEVEL.store(demand.level(shards).to_bits(), Relaxed);
+    if let Some(id) = *K_LOG && demand.sampled.0 / 1_000_000 != demand.logged {
+        use std::io::Write;
+        demand.logged = demand.sampled.0 / 1_000_000;
+        let line = format!("{} {:.0} {:.2} {:.2} {:.0} {} {}\n", std::process::id(), demand.workload.request_rate / 1000.0, demand.running, demand.waiting, demand.requests, demand.period(shards).as_micros(), DELAY.swap(0, Relaxed));
+        _ = std::fs::OpenOptions::new().append(true).create(true).open(format!("/dev/shm/pace-log-{id}")).unwrap().write_all(line.as_bytes());
+    }
     PERIOD_MICROS.store(demand.period(shards).as_micros() as u64, Relaxed);
     IS_CROWDED.store(demand.crowding() > 0.5, Relaxed);
 }

@@ -85,6 +85,7 @@ impl Balancer {
         self.stats.sample();
         let ours = if self.stats.busy > BUSY { self.stats.delay.as_micros() as u32 } else { 0 };
         self.ours.delay.store(ours, Relaxed);
+        crate::shared::pacing::DELAY.fetch_max(ours.into(), Relaxed);
         let delay = |inbox: &Inbox| inbox.delay.load(Relaxed);
         let idlest = self.shards.iter().min_by_key(|inbox| delay(inbox));
         let Some(idlest) = idlest.filter(|_| self.ours.worker != WorkerId::SYSTEM) else {
