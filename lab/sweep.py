@@ -51,6 +51,8 @@ for config in sys.argv[2:]:
         elif re.fullmatch(r"g\d+", word): flags += ["--raft-groups", word[1:]]
         elif re.fullmatch(r"s\d+", word): flags += ["--shards", word[1:]]
         elif word == "zones": flags += ["--network-delay", "1ms", "--fsync-delay", "1ms"]
+        elif word == "old": kore = "../start/target/release/kore"
+        elif word == "brief": flags += ["--warm-up", "3s", "--duration", "5s", "--preload", "1000"]
         elif word == "remote": flags += ["--node-flag=--hot-partition-rate=4000"]
         elif word == "fast": flags += ["--node-flag=--fast-gets=on"]
         elif word not in ("t", "d", "perf", "secs"): flags.append(word)
