@@ -1,6 +1,6 @@
 # A planned reboot beside a dead node
 
-**Before a clean stop, a node has its groups drop a dead voter. A replica that stays up is then a *witness*, whose word ends the
+**Before a clean stop, a node has its groups drop a dead voter. A replica that stays up is then a *guarantor*, whose word ends the
 node's probation. The groups take the dead voter back as soon as the node has returned.**
 
 ## The problem
@@ -13,8 +13,8 @@ Below, X reboots, Y stays up and Z is dead.
 ## The rule
 
 1. X, on SIGTERM, names a voter that the map has shown as silent for ten seconds. The leader drops it by joint consensus, from three voters to two or from five to four.
-2. A voter that has this membership, is proven, has committed since, and hears X's notice, is a witness. It keeps that in memory only. X waits for enough of them, for ten seconds at most.
-3. X's next process passes over Z if witnesses meet every quorum: one of two, or two of four. So a control group of five needs no help with two dead.
+2. A voter that has this membership, is proven, has committed since, and hears X's notice, is a guarantor. It keeps that in memory only. X waits for enough of them, for ten seconds at most.
+3. X's next process passes over Z if guarantors meet every quorum: one of two, or two of four. So a control group of five needs no help with two dead.
 4. The leader then makes Z a voter again, dead or not. It lags, as it did before.
 5. While the membership is reduced, a disk that may have a live twin goes on only with the word of a voter that is running, or a record of its own clean stop.
 
@@ -22,11 +22,11 @@ The voters must be even. Two quorums then share two voters, so one forgotten vot
 
 ## Wrong guesses
 
-- *"Both survivors' logs name only X and Y, so either's response will do."* This was the first design. Two old copies from that spell then serve, and lose writes that Z or the right disks still have. Today they wait. So a witness must be a running process.
+- *"Both survivors' logs name only X and Y, so either's response will do."* This was the first design. Two old copies from that spell then serve, and lose writes that Z or the right disks still have. Today they wait. So a guarantor must be a running process.
 - *"A proven Y is enough."* Y is cut off and runs on, a clone takes its place, and X later gets its disk from the stop. X and the original then serve, and Z's fence comes too late. They cannot tell that from a plain reboot, so it is the clone that must wait: step 5.
-- *"Then no moved disk may go on in a reduced membership."* Every new pod is a moved disk. So the witness's word clears it, and so does a record of a clean stop, which tells it that its last process has ended.
-- *"Peers' epochs show an original that it has been succeeded."* Only at its first start, since the next compares them with that start's epoch. The model led to this. So a disk that has started in vain also waits if its log is shorter than a peer's, and a witness must have committed something.
-- *"Two voters where the map wants three show a drop."* So does a group that is growing, and one seed of 1,500 left a disk waiting there for good. Step 5 now needs a sign of a drop: a peer remembers it, or the third holder's log shows that it has been a voter. So nobody is a witness while the dropped one is a learner.
+- *"Then no moved disk may go on in a reduced membership."* Every new pod is a moved disk. So the guarantor's word clears it, and so does a record of a clean stop, which tells it that its last process has ended.
+- *"Peers' epochs show an original that it has been succeeded."* Only at its first start, since the next compares them with that start's epoch. The model led to this. So a disk that has started in vain also waits if its log is shorter than a peer's, and a guarantor must have committed something.
+- *"Two voters where the map wants three show a drop."* So does a group that is growing, and one seed of 1,500 left a disk waiting there for good. Step 5 now needs a sign of a drop: a peer remembers it, or the third holder's log shows that it has been a voter. So nobody is a guarantor while the dropped one is a learner.
 - *"With no dead voter, a stop need not wait."* A joint change that replaces the dropped voter cannot end without X. Two seeds of 4,000 stopped in the middle of one.
 - *"The map says how long a node has been silent."* That time restarts whenever one of many silent nodes returns, as after each reboot with a zone down. Each worker counts for itself.
 
@@ -55,12 +55,12 @@ On three local nodes of an overloaded machine, with a development build and no N
 |---|--:|---|
 | `probation_model`: two voters and a dropped one, three elections | 10,938 | none |
 | the same with four voters, two elections | 61,721 | none |
-| `witness_model`: a voter is dropped and taken back, each node starts once | 889,762 | none |
+| `guarantor_model`: a voter is dropped and taken back, each node starts once | 889,762 | none |
 | reduced, each starts twice, from any copy, and Y on two machines | 2,393,898 | none |
 | the same, with Y already moved | 3,683,451 | none |
 | those two with one more commit, run once | 13,168,940 and 19,304,161 | none |
 
-The first model loses a write with five voters and three witnesses, or without the joint step. The second does with any of seven parts left out, and after 12 million states if a witness tells every process.
+The first model loses a write with five voters and three guarantors, or without the joint step. The second does with any of seven parts left out, and after 12 million states if a guarantor tells every process.
 It lets both disks be old at once. It leaves out a round that hears Z while both are, which loses writes under the old rule too. Only Y has two machines, and it has no moves, `trust-disk`, `replace` or `recover`.
 
 `cargo xtask sim --reboots` has those. Each of the mutants in `xtask/mutants/reboots.toml` fails its scripted test.
@@ -68,7 +68,7 @@ It lets both disks be old at once. It leaves out a round that hears Z while both
 ## What it costs
 
 - From the stop until X is back, Z's return does not help. If X never boots, `recover` is needed, and loses nothing. Before, Y and Z would have served once Z had been trusted, or at once if it had kept its flush record. A plain restart pays this too, since SIGTERM does not say which it is.
-- Step 5 can wait for `trust-disk` with all nodes back. That takes a witness that crashes during X's absence, and returns on another machine or an old disk.
+- Step 5 can wait for `trust-disk` with all nodes back. That takes a guarantor that crashes during X's absence, and returns on another machine or an old disk.
 - Writes that are made while Z is dead are on two disks, as before. If both disks forget them and Z returns, they are lost, as before.
-- Step 5 misses a drop if Z's log ends between a drop and its return as a voter, and Z has restarted since. Z must have been up for just that second. A loss then also takes a replaced witness that runs on, and an old disk of X. A mark in the membership would close it, but changes a stored layout. The models leave this out.
+- Step 5 misses a drop if Z's log ends between a drop and its return as a voter, and Z has restarted since. Z must have been up for just that second. A loss then also takes a replaced guarantor that runs on, and an old disk of X. A mark in the membership would close it, but changes a stored layout. The models leave this out.
 - Step 5 sees a clone only if its machine has another name, as [bug 132](bugs/bug-132-original-after-its-clone.md)'s rule does.

@@ -91,5 +91,5 @@ pub const RARE_PATHS: &[&str] = &[
     "the checkpoint of an unloaded state was lost",
     "the log recognised a repeated request ID",
     "a disk that may have a twin waited in a reduced membership",
-    "witnesses let a node return beside a dead one",
+    "guarantors let a node return beside a dead one",
 ];

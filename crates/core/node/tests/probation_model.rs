@@ -39,7 +39,7 @@ fn a_leaver_need_not_be_waited_for_if_the_new_membership_denies_it_votes() {
 }
 
 #[test]
-fn witnesses_that_meet_every_quorum_are_enough_if_the_voters_are_even() {
+fn guarantors_that_meet_every_quorum_are_enough_if_the_voters_are_even() {
     assert!(Group::reduced(2).holds());
     assert!(Group { elections: 2, ..Group::reduced(4) }.holds());
     assert!(!Group { has_leaver: false, ..Group::reduced(5) }.holds());

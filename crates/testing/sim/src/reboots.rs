@@ -15,8 +15,8 @@ use crate::{DiskCopy, FOR_EVER, Fault, HostId, Report, Shape, World, lost_majori
 
 /// After this long, the map has shown a node as silent for long enough that it counts as dead.
 pub const UNTIL_DEAD: Duration = Duration::from_secs(16);
-/// How long a server waits for witnesses.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a server waits for guarantors.
+const GUARANTOR_TIMEOUT: Duration = Duration::from_secs(10);
 const SETTLING: Duration = Duration::from_secs(4);
 
 /// Does what a server does on SIGTERM. The machine is then switched off.
@@ -24,7 +24,7 @@ pub fn shut_down(world: &mut World, host: HostId) -> Judgement {
     world.cluster.begin_stopping(host);
     world.run_for(Duration::from_millis(100))?;
     let is_ready = |it: &mut World| it.cluster.status(host).iter().all(|it| !it.delays_stop);
-    world.run_until(WITNESS_TIMEOUT, is_ready)?;
+    world.run_until(GUARANTOR_TIMEOUT, is_ready)?;
     world.cluster.finish_stopping(host);
     world.expect("it stops", |it| it.cluster[host].process().is_none())?;
     world.cluster.cut_power(host);
@@ -155,12 +155,12 @@ impl Run {
         info!("the last reboot meets {fault:?}");
         match fault {
             PowerCut => self.cut_power_during_the_stop()?,
-            PowerCutMany => self.lose_the_witness()?,
+            PowerCutMany => self.lose_the_guarantor()?,
             // A group that has no dead replica would have only old disks, and nothing could tell.
             OldDiskTrap if self.live.len() < self.replicas => {
                 self.put_back_copies_from_the_stop()?
             }
-            ClonedNode => self.clone_the_witness()?,
+            ClonedNode => self.clone_the_guarantor()?,
             EmptyDisk => self.replace_a_disk()?,
             LostMajority => self.never_return()?,
             _ => self.return_with_the_dead()?,
@@ -200,8 +200,8 @@ impl Run {
         self.serve(500..3000)
     }
 
-    /// The witness ends too. An operator may then trust both disks, which have forgotten nothing.
-    fn lose_the_witness(&mut self) -> Judgement {
+    /// The guarantor ends too. An operator may then trust both disks, which have forgotten nothing.
+    fn lose_the_guarantor(&mut self) -> Judgement {
         let (host, other) = self.shut_one_down()?;
         match self.rng.within(0..3) {
             0 => self.world.cluster.kill(other),
@@ -244,15 +244,15 @@ impl Run {
         Ok(())
     }
 
-    /// The witness is cut off, and runs on. A clone takes its place, and the dead return. Then the stopped
+    /// The guarantor is cut off, and runs on. A clone takes its place, and the dead return. Then the stopped
     /// host gets its disk from the stop, and reaches only the original.
-    fn clone_the_witness(&mut self) -> Judgement {
-        let (host, witness) = self.shut_one_down()?;
+    fn clone_the_guarantor(&mut self) -> Judgement {
+        let (host, guarantor) = self.shut_one_down()?;
         let copy = self.world.cluster.copy_disk(host);
         let cluster = &mut self.world.cluster;
-        let clone = cluster.start_clone(witness);
-        cluster.isolate(witness);
-        cluster.hosts().for_each(|it| cluster.network.misdirect(it, witness, clone));
+        let clone = cluster.start_clone(guarantor);
+        cluster.isolate(guarantor);
+        cluster.hosts().for_each(|it| cluster.network.misdirect(it, guarantor, clone));
         cluster.start(host);
         self.start_the_dead();
         self.serve(4000..7000)?;
@@ -263,8 +263,8 @@ impl Run {
             cluster.cut_power(host);
             cluster.put_back(host, &copy);
             cluster.network.heal();
-            for far in cluster.hosts().filter(|it| ![host, witness].contains(it)) {
-                [host, witness].into_iter().for_each(|it| cluster.network.cut(it, far));
+            for far in cluster.hosts().filter(|it| ![host, guarantor].contains(it)) {
+                [host, guarantor].into_iter().for_each(|it| cluster.network.cut(it, far));
             }
             cluster.start(host);
             self.serve(3000..5000)?;

@@ -56,14 +56,14 @@ pub(crate) struct RecoveryResponse {
     pub dropped: Option<DroppedVoter>,
 }
 
-/// What a voter can say of the asker's earlier processes. See `replica/recovery/witnesses.rs`.
+/// What a voter can say of the asker's earlier processes. See `replica/recovery/guarantors.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Testimony {
     None,
     /// The sender is proven, is not stopping, and has taken part in a commit since its probation. So no
-    /// process is still a witness of a stop of the sender's.
+    /// process is still a guarantor of a stop of the sender's.
     HasCommitted,
-    /// The sender is a witness of the stop of the asker's last process.
+    /// The sender is a guarantor of the stop of the asker's last process.
     SawStop,
 }
 

@@ -285,7 +285,7 @@ impl RaftGroup {
             Message::SalvageRequest(request) => self.answer_salvage_request(from, request, cx),
             Message::SalvageResponse(response) => self.note_salvage_response(from, *response),
             Message::Stopping(dead) => self.note_stop(from, dead, cx),
-            Message::StopWitnessed => self.note_witness(from),
+            Message::StopGuaranteed => self.note_guarantor(from),
             // Only a data group has events, and its shard takes these.
             Message::History(_) | Message::Summary(_) => {}
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),

@@ -1,4 +1,4 @@
-//! B is rebooted on purpose while C is dead, so A is its witness. `--reboots` crosses that with more faults.
+//! B is rebooted on purpose while C is dead, so A is its guarantor. `--reboots` crosses that with more faults.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -98,7 +98,7 @@ fn a_stop_waits_for_the_end_of_a_joint_change_that_needs_it() {
 }
 
 #[test]
-fn an_old_disk_catches_up_from_the_witness() {
+fn an_old_disk_catches_up_from_the_guarantor() {
     for_each_seed(|world| {
         let copy = world.cluster.copy_disk(B);
         shut_down(world, B)?;
@@ -128,7 +128,7 @@ fn a_node_that_is_only_restarting_is_not_dropped() {
 
 /// C has just died, so B and C may have the only copies of the last write.
 #[test]
-fn a_stop_with_no_drop_has_no_witness() {
+fn a_stop_with_no_drop_has_no_guarantor() {
     for_each_seed(|world| {
         start(world, C)?;
         world.run_for(A_WHILE)?;
@@ -161,7 +161,7 @@ fn two_copies_from_one_reboot_wait_for_the_third_disk() {
 
 /// Otherwise the original could later speak for an old copy of B.
 #[test]
-fn a_clone_of_a_witness_waits_even_when_all_are_back() {
+fn a_clone_of_a_guarantor_waits_even_when_all_are_back() {
     for_each_seed(|world| {
         shut_down(world, B)?;
         let clone = clone_a(world);
@@ -170,10 +170,10 @@ fn a_clone_of_a_witness_waits_even_when_all_are_back() {
     });
 }
 
-/// The same, with the clone as the witness and the original disk in its own place. A start that meets
+/// The same, with the clone as the guarantor and the original disk in its own place. A start that meets
 /// nobody hides the clone's epoch from the next.
 #[test]
-fn the_original_of_a_witness_waits_even_when_all_are_back() {
+fn the_original_of_a_guarantor_waits_even_when_all_are_back() {
     for vain_starts in [0, 1] {
         for_each_seed(|world| {
             shut_down(world, A)?;
@@ -195,7 +195,7 @@ fn the_original_of_a_witness_waits_even_when_all_are_back() {
 
 /// As when pods are deleted one by one, and all come back in new containers.
 #[test]
-fn a_witness_that_stopped_cleanly_may_return_on_another_machine() {
+fn a_guarantor_that_stopped_cleanly_may_return_on_another_machine() {
     for_each_seed(|world| {
         shut_down(world, B)?;
         shut_down(world, A)?;
@@ -205,7 +205,7 @@ fn a_witness_that_stopped_cleanly_may_return_on_another_machine() {
     });
 }
 
-/// Two voters that are gaining a third look like a reduced membership, but nobody is a witness there.
+/// Two voters that are gaining a third look like a reduced membership, but nobody is a guarantor there.
 #[test]
 fn an_old_disk_does_not_wait_in_a_group_that_is_growing() -> Judgement {
     let mut shape = Shape::plain(3, 1);
@@ -225,7 +225,7 @@ fn an_old_disk_does_not_wait_in_a_group_that_is_growing() -> Judgement {
 }
 
 #[test]
-fn a_witness_tells_only_one_process() {
+fn a_guarantor_tells_only_one_process() {
     for_each_seed(|world| {
         shut_down(world, B)?;
         world.cluster.start(B);
@@ -241,7 +241,7 @@ fn a_witness_tells_only_one_process() {
 }
 
 #[test]
-fn a_witness_that_is_stopping_says_nothing() {
+fn a_guarantor_that_is_stopping_says_nothing() {
     for_each_seed(|world| {
         shut_down(world, B)?;
         world.cluster.begin_stopping(A);

@@ -2,13 +2,14 @@
 //! the replica may count towards a quorum, vote and lead. Only the files in here change it:
 //!
 //! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk`, `replacement`
-//!   and `witnesses`.
+//!   and `guarantors`.
 //! - An operator's trust in such a disk: `trust`, `later_voters`, `divergence` and `forgetful_leader`.
 //! - A majority that is gone for good: `rebuild` and `salvage`.
 
 mod complete_disk;
 mod divergence;
 mod forgetful_leader;
+mod guarantors;
 mod later_voters;
 mod probation;
 mod rebuild;
@@ -16,16 +17,15 @@ mod recovery_round;
 mod replacement;
 mod salvage;
 mod trust;
-mod witnesses;
 
 use kore_control::{GroupId, Placement};
 use kore_partition::EpochStart;
 
+use self::guarantors::PlannedStops;
 use self::probation::Probation;
 use self::rebuild::Rebuild;
 pub(crate) use self::salvage::Salvage;
 pub(crate) use self::trust::AWAY_TICKS;
-use self::witnesses::PlannedStops;
 use super::LogStorage;
 use crate::context::Context;
 use crate::record::{EpochGap, LogId};

@@ -22,7 +22,7 @@
 //! - Those that show a leader to be the latest, whose log has all that ever committed. So a node that
 //!   is leaving the group, which may be dead, need not respond.
 //! - Those of a quorum, if the [disk is complete](super::complete_disk).
-//! - Those of the [witnesses](super::witnesses) of a planned stop.
+//! - Those of the [guarantors](super::guarantors) of a planned stop.
 //!
 //! This is safe while only a minority has lost data. If a majority is known to have, the replica
 //! waits until an operator lets it go on in a new [epoch](super::divergence), or has the group
@@ -316,12 +316,12 @@ impl RaftGroup {
                 && self.quorum_of_the_original(probation, cx).is_empty()
                 && !self.may_have_unknown_peers(cx)
         };
-        let has_witnesses = self.has_witnesses(probation);
-        if has_witnesses && probation.floor.is_none() {
-            rare!("witnesses let a node return beside a dead one");
+        let has_guarantors = self.has_guarantors(probation);
+        if has_guarantors && probation.floor.is_none() {
+            rare!("guarantors let a node return beside a dead one");
         }
         let is_covered = recovery.has_found_latest_leader(cx.id())
-            || ((has_heard_all() || self.is_excused(probation, cx) || has_witnesses)
+            || ((has_heard_all() || self.is_excused(probation, cx) || has_guarantors)
                 && self.majority_with_data_loss(probation, cx).is_empty());
         is_covered
             && (probation.floor.is_some() || self.doubters_of_our_disk(probation, cx).is_empty())

@@ -4,16 +4,16 @@
 //! been a quorum. So before the stop, the group drops that voter by an ordinary joint change. That
 //! leaves a *reduced* membership: two voters of three, or four of five, with the same size of quorum.
 //!
-//! A *witness* is a voter of that membership that was told of the stop, and has run ever since. Once
-//! witnesses meet every quorum, they have every committed entry, every term in which a leader was elected,
+//! A *guarantor* is a voter of that membership that was told of the stop, and has run ever since. Once
+//! guarantors meet every quorum, they have every committed entry, every term in which a leader was elected,
 //! and any entry that brings a voter back. Their responses are then enough, whatever the returning disk
 //! has forgotten. The group takes the dead voter back as soon as the node has returned.
 //!
-//! - A witness knows of the stop only in its memory, and tells one process. So no two disks ever speak
+//! - A guarantor knows of the stop only in its memory, and tells one process. So no two disks ever speak
 //!   for each other, and two old copies wait as they do anywhere else.
-//! - A witness that has been replaced by a copy of its disk would speak for a past that has ended. So in a
+//! - A guarantor that has been replaced by a copy of its disk would speak for a past that has ended. So in a
 //!   reduced membership, a replica whose node may have another live process goes on only if the other
-//!   voters know that no such process can be a witness.
+//!   voters know that no such process can be a guarantor.
 //!
 //! See `journal/planned-reboots.md`.
 
@@ -39,8 +39,8 @@ const NOTICE_LIFE: Duration = Duration::from_secs(2);
 pub(super) struct PlannedStops {
     /// The voters that have said that they stop, and have yet to be proven again.
     of_peers: BTreeMap<NodeId, PeerStop>,
-    /// The peers that will be witnesses of our own stop.
-    witnesses: BTreeSet<NodeId>,
+    /// The peers that will be guarantors of our own stop.
+    guarantors: BTreeSet<NodeId>,
     dropped: Option<DroppedVoter>,
     /// The end of our log when probation ended. No earlier process of our node had a part in a later entry.
     pub proven_at: u64,
@@ -52,7 +52,7 @@ struct PeerStop {
     dead: Option<NodeId>,
     heard: Instant,
     /// Whether our membership was reduced by then, and we could testify.
-    is_witnessed: bool,
+    is_guaranteed: bool,
     /// The first process of that node to ask for our response since. No other is told of the stop.
     successor: Option<Incarnation>,
 }
@@ -73,9 +73,9 @@ impl PlannedStops {
 }
 
 impl RaftGroup {
-    /// Tells the other voters that our node is stopping, if it will need witnesses.
+    /// Tells the other voters that our node is stopping, if it will need guarantors.
     pub(in crate::replica) fn announce_stop(&self, cx: &mut Context) {
-        if self.needs_witnesses(cx) {
+        if self.needs_guarantors(cx) {
             let (us, notice) = (cx.id(), Message::Stopping(self.dead_voter(cx)));
             let others = self.membership().all_voters().filter(|&voter| voter != us);
             others.for_each(|voter| self.send(voter, notice.clone(), cx));
@@ -88,16 +88,16 @@ impl RaftGroup {
         dead: Option<NodeId>,
         cx: &mut Context,
     ) {
-        let is_witnessed = self.is_reduced_for_good(cx) && self.may_testify(cx);
-        let stop = PeerStop { dead, heard: cx.now.instant, is_witnessed, successor: None };
+        let is_guaranteed = self.is_reduced_for_good(cx) && self.may_testify(cx);
+        let stop = PeerStop { dead, heard: cx.now.instant, is_guaranteed, successor: None };
         self.recovery.stops.of_peers.insert(from, stop);
-        if is_witnessed {
-            self.send(from, Message::StopWitnessed, cx);
+        if is_guaranteed {
+            self.send(from, Message::StopGuaranteed, cx);
         }
     }
 
-    pub(in crate::replica) fn note_witness(&mut self, from: NodeId) {
-        self.recovery.stops.witnesses.insert(from);
+    pub(in crate::replica) fn note_guarantor(&mut self, from: NodeId) {
+        self.recovery.stops.guarantors.insert(from);
     }
 
     /// A peer that could lead is proven, and is not stopping.
@@ -113,8 +113,8 @@ impl RaftGroup {
         let is_drop = self.is_reduced(next, cx) && next.voters.is_subset(&old.outgoing);
         let stops = &mut self.recovery.stops;
         if (&old.voters, &old.outgoing) != (&next.voters, &next.outgoing) {
-            stops.witnesses.clear();
-            stops.of_peers.values_mut().for_each(|stop| stop.is_witnessed = false);
+            stops.guarantors.clear();
+            stops.of_peers.values_mut().for_each(|stop| stop.is_guaranteed = false);
             let gone = old.outgoing.difference(&next.voters).next().filter(|_| is_drop);
             stops.dropped = gone.map(|&node| DroppedVoter { node, moves });
         } else {
@@ -123,15 +123,15 @@ impl RaftGroup {
         }
     }
 
-    /// Whether our node should go on running, because the group can still get it witnesses.
+    /// Whether our node should go on running, because the group can still get it guarantors.
     pub(in crate::replica) fn delays_stop(&self, cx: &Context) -> bool {
-        let witnesses = &self.recovery.stops.witnesses;
+        let guarantors = &self.recovery.stops.guarantors;
         // A leader that has yet to hear of the stop may be taking the dead voter back.
         let is_done = self.is_reduced_for_good(cx)
-            && meets_every_quorum(self.membership(), |it| witnesses.contains(&it))
-            && self.leader().is_none_or(|it| it == cx.id() || witnesses.contains(&it));
+            && meets_every_quorum(self.membership(), |it| guarantors.contains(&it))
+            && self.leader().is_none_or(|it| it == cx.id() || guarantors.contains(&it));
         let is_there = |it| !cx.state.map.is_silent(it);
-        self.needs_witnesses(cx) && !is_done && self.could_have_witnesses(is_there, cx)
+        self.needs_guarantors(cx) && !is_done && self.could_have_guarantors(is_there, cx)
     }
 
     /// The leader's next step towards the map's replicas, or towards the voters that a stop needs.
@@ -143,7 +143,7 @@ impl RaftGroup {
         let (stops, now, membership) = (&self.recovery.stops, cx.now.instant, self.membership());
         let voters = &membership.voters;
         let answers = |node| node == cx.id() || self.in_sync.has_answered(node, now);
-        let ours = self.needs_witnesses(cx).then(|| self.dead_voter(cx));
+        let ours = self.needs_guarantors(cx).then(|| self.dead_voter(cx));
         let mut notices = stops.under_way(now).map(|stop| stop.dead).chain(ours).peekable();
         let is_stopping = notices.peek().is_some();
         if is_stopping && self.is_reduced_for_good(cx) {
@@ -152,7 +152,7 @@ impl RaftGroup {
         if let Some(dead) = notices.flatten().find(|it| voters.contains(it) && !answers(*it))
             && voters.len() % 2 == 1
             && voters.iter().filter(|it| answers(**it)).count() > voters.len() / 2
-            && self.could_have_witnesses(answers, cx)
+            && self.could_have_guarantors(answers, cx)
         {
             let rest: Vec<_> = voters.iter().copied().filter(|&it| it != dead).collect();
             return membership.step(&rest, is_ready);
@@ -174,7 +174,7 @@ impl RaftGroup {
     ) -> Testimony {
         let stop = self.recovery.stops.of_peers.get_mut(&asker);
         let saw_stop = stop
-            .is_some_and(|it| *it.successor.get_or_insert(process) == process && it.is_witnessed);
+            .is_some_and(|it| *it.successor.get_or_insert(process) == process && it.is_guaranteed);
         if !self.may_testify(cx) {
             Testimony::None
         } else if saw_stop && self.is_reduced_for_good(cx) {
@@ -184,18 +184,18 @@ impl RaftGroup {
         }
     }
 
-    /// Whether witnesses of our last process's stop meet every quorum.
-    pub(super) fn has_witnesses(&self, probation: &Probation) -> bool {
+    /// Whether guarantors of our last process's stop meet every quorum.
+    pub(super) fn has_guarantors(&self, probation: &Probation) -> bool {
         let newest = self.newest_membership(probation);
-        let is_witness = |it: &RecoveryResponse| {
+        let is_guarantor = |it: &RecoveryResponse| {
             it.testimony == Testimony::SawStop && it.membership.voters == newest.voters
         };
         meets_every_quorum(newest, |it| {
-            probation.recovery.responses.get(&it).is_some_and(is_witness)
+            probation.recovery.responses.get(&it).is_some_and(is_guarantor)
         })
     }
 
-    /// The voters that have yet to show that no other process of our node is a witness. It is empty if
+    /// The voters that have yet to show that no other process of our node is a guarantor. It is empty if
     /// enough have, or if there can be none.
     pub(super) fn doubters_of_our_disk(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let (newest, responses) =
@@ -214,7 +214,7 @@ impl RaftGroup {
     }
 
     /// Whether the newest membership may lack a voter that was dropped. A group that is growing from two
-    /// voters to three has no witnesses, and its newcomer has never been a voter.
+    /// voters to three has no guarantors, and its newcomer has never been a voter.
     fn may_follow_a_drop(&self, probation: &Probation, cx: &Context) -> bool {
         let (newest, round) = (self.newest_membership(probation), &probation.recovery);
         // A newcomer may have logged its own promotion, but then it lacks nothing that has been applied.
@@ -246,7 +246,7 @@ impl RaftGroup {
 
     /// Whether our node is stopping, and its next process may have to wait for a dead replica. Only a
     /// proven replica speaks for its node: another may be a copy whose original runs on.
-    fn needs_witnesses(&self, cx: &Context) -> bool {
+    fn needs_guarantors(&self, cx: &Context) -> bool {
         cx.state.is_stopping
             && self.is_proven()
             && self.membership().has_voter(cx.id())
@@ -266,7 +266,7 @@ impl RaftGroup {
     }
 
     /// Whether enough of the voters that are `there` will stay, to meet every quorum once one is dropped.
-    fn could_have_witnesses(&self, is_there: impl Fn(NodeId) -> bool, cx: &Context) -> bool {
+    fn could_have_guarantors(&self, is_there: impl Fn(NodeId) -> bool, cx: &Context) -> bool {
         let stays = |voter: NodeId| match voter == cx.id() {
             true => !cx.state.is_stopping,
             false => {

@@ -24,8 +24,8 @@ fn nothing_is_lost_as_a_voter_is_dropped_and_taken_back() {
 fn each_part_of_the_rule_is_needed() {
     for (group, flaw) in [
         (Group::whole(), Flaw::NoVoterIsDropped),
-        (Group::reduced(), Flaw::AnyPeerIsAWitness),
-        (Group::reduced(), Flaw::StoppingPeerIsAWitness),
+        (Group::reduced(), Flaw::AnyPeerIsAGuarantor),
+        (Group::reduced(), Flaw::StoppingPeerIsAGuarantor),
         (Group { commits: 3, ..Group::reduced() }, Flaw::UnprovenNodeGivesNotice),
         (Group::reduced(), Flaw::CloneGoesOn),
         (Group::moved(), Flaw::OriginalGoesOn),
@@ -38,8 +38,8 @@ fn each_part_of_the_rule_is_needed() {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     NoVoterIsDropped,
-    AnyPeerIsAWitness,
-    StoppingPeerIsAWitness,
+    AnyPeerIsAGuarantor,
+    StoppingPeerIsAGuarantor,
     UnprovenNodeGivesNotice,
     CloneGoesOn,
     OriginalGoesOn,
@@ -91,7 +91,7 @@ struct Process {
     is_complete: bool,
     is_stopping: bool,
     has_halted: bool,
-    is_witness: bool,
+    is_guarantor: bool,
     has_committed: bool,
 }
 
@@ -153,10 +153,10 @@ impl Group {
         let is_reduced = state.is_reduced(longest.max(ours.disk.log));
         let may_testify = theirs.is_proven()
             && theirs.has_committed
-            && (!theirs.is_stopping || self.has(Flaw::StoppingPeerIsAWitness));
-        let saw_stop =
-            (may_testify && theirs.is_witness) || (self.has(Flaw::AnyPeerIsAWitness) && is_reduced);
-        state[peer].is_witness = false;
+            && (!theirs.is_stopping || self.has(Flaw::StoppingPeerIsAGuarantor));
+        let saw_stop = (may_testify && theirs.is_guarantor)
+            || (self.has(Flaw::AnyPeerIsAGuarantor) && is_reduced);
+        state[peer].is_guarantor = false;
 
         let may_have_twin = (ours.disk.is_old && !self.has(Flaw::OriginalGoesOn))
             || (ours.disk.has_moved && !ours.disk.has_stop_record && !self.has(Flaw::CloneGoesOn))
@@ -293,7 +293,7 @@ impl Model for Group {
                 for place in quorum() {
                     let (log, it) = (state.history, &mut state[place]);
                     (it.disk.log, it.has_committed) = (log, true);
-                    it.is_witness &= !changes_voters;
+                    it.is_guarantor &= !changes_voters;
                 }
                 if with_z {
                     // A change of voters carries the epochs that its sender has accepted.
@@ -309,7 +309,7 @@ impl Model for Group {
                 state[from].is_stopping = true;
                 let is_reduced =
                     state.is_reduced(state[to].disk.log) || self.has(Flaw::NoVoterIsDropped);
-                state[to].is_witness = is_reduced && state[to].has_committed;
+                state[to].is_guarantor = is_reduced && state[to].has_committed;
             }
             Step::Round { asker, peer, hears_z } => {
                 if hears_z {
@@ -325,7 +325,7 @@ impl Model for Group {
                 let is_recorded = state[place].is_proven();
                 let it = &mut state[place];
                 (it.has_halted, it.disk.has_stop_record) = (true, is_recorded);
-                (it.is_stopping, it.is_witness, it.has_committed) = (false, false, false);
+                (it.is_stopping, it.is_guarantor, it.has_committed) = (false, false, false);
             }
             Step::Copy(place) => {
                 let Process { disk, has_halted, .. } = state[place];
