@@ -215,6 +215,7 @@ Read these five first:
 | [bulk-budget](bulk-budget.md) | How do commits go before readers and snapshots? | Each node limits its bulk bytes when its heartbeats queue, and finds the rate by itself. | Stands. |
 | [placing-readers](placing-readers.md) | Which replica serves a busy partition's reader? | The one whose node sends the fewest bytes, which may be the leader. | Stands. The next entry adds other nodes. |
 | [relays](relays.md) | Who serves more readers than three links can? | Nodes with no replica, each from one copy. They are filled before any link is. | Stands. |
+| [one-node-for-each-client](one-node-for-each-client.md) | Should a client send all its calls through one node? | No. It saves the client packets, and costs the nodes more. | Stands. |
 | [thousand](thousand.md) | What changes at a thousand nodes? | The control group's nodes ended up with every other as a neighbour, and sent each the whole map. Now no node has more than eight, and maps travel as changes down a tree. | Stands. |
 
 ## Names

@@ -1,5 +1,7 @@
 # The whole job on forty machines, with budgets and relays
 
+**Result. The goal is missed, on hosts that took up to a fifth of the nodes' cores.** At half the job's rate, 8% of the updates failed through the three failures and the hosts' own stalls. No answer was wrong.
+
 ## The questions
 
 1. Do forty machines carry 250,000 updates a second, with 60 million keys and 300 groups, through a power cut of the hot leader, one of a coordinator, and an empty node's return?
@@ -9,3 +11,43 @@
 
 One machine cannot say. [The rig](../../xtask/fleet/README.md) has twelve nodes and a three-hundredth of the updates, and its few clients share their packets.
 The job names forty nodes, so no smaller cluster answers it. A rehearsal of the scripts on four local nodes was verified.
+
+## The runs
+
+Nodes had eight cores, and forty generators four. The build was `d85da51f` with the switch for [one node](../one-node-for-each-client.md), optimised with no link-time optimisation. A power cut dropped unsynced writes to the log only.
+**Hosts took a median of 0.8 to 1.6 cores from a node, and 3.9 to 4.8 from the worst.** In the last sitting the median was 0.3 to 0.4. No older build ran beside this one, so these runs cannot say whether it is better or worse.
+An idle round trip had a median of 4.9 ms and a p99 of 26. Under run 2 they were 9.4 and 162. Each row is one run, and times are in ms.
+
+| run | offered | seconds | committed | failed | p50 | p99 | consumers' p99 | generators' lateness, p99 | checks not made |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 250,000 | 30 | 164,804 | 31% | 3,725 | failed | 12,607 | 4,895 | 1,179 |
+| 2 | 150,000 | 15 | 143,584 | 3.1% | 160 | failed | 1,186 | 16 | none |
+| 3 | 125,000, faults | 115 | 114,881 | 8.0% | 167 | failed | 5,317 | 776 | 64 |
+| 4 | 125,000 uniform, `--shards 2 --no-pinning` | 14 | 123,620 | none | 119 | 1,026 | 1,068 | 31 | none |
+| 5 | 300,000 uniform, the same | 14 | 180,218 | 35% | 788 | failed | 3,647 | 2,927 | none |
+
+No answer was wrong. Uniform runs had four consumer groups. The median of run 2 is 17 round trips, where the goal is eight.
+
+| fault in run 3 | writes paused, ms | caught up in, s |
+|---|--:|--:|
+| None: a host stalled the hot leader. | 2,418 | |
+| The hot leader loses power for 10 s. | 2,928 | 22 |
+| A coordinator loses power for 5 s, and hosts stall two other nodes four times. | 6,103 to 8,969 | 17 |
+| A node returns empty. | 6,362 | 73 for the table, 80 in all |
+
+A pause is the longest until the next fault, whatever its cause. After the hot leader's cut, no update failed in the first report of 5 s, and 57 in the next.
+
+## What gave way
+
+- **The generators, at 250,000 and more.** Hosts took up to half of their cores, and they ran seconds late. The nodes' links carried 67,000 packets a second, of the 110,000 that a quiet host's can.
+- **Stalled nodes, below that.** Those that had lost half their cores answered a batch in 350 to 450 ms, and the others in 140. An update touches up to nine nodes.
+- **[The gate](../overload-gate.md) probably turns such a stall into failed updates.** Libraries used to retry a refusal for 5 s, and now do not. In run 2 only the first five seconds lost over 1%. We did not record their errors.
+- **Bulk bytes were slow on links with room.** The empty node fetched about 40 MB/s, and some readers were 50 s late.
+
+Twice, all forty nodes were killed at once and started again with their 60 million keys. The cluster was healthy each time, and the next runs were verified.
+With two shards a node, an update took 319 µs of the nodes' CPU, and with the default of seven, 404 and 414.
+
+## Wrong guesses
+
+- **That the rig's passing would carry over.** Its nodes are stalled only when a trial says so. It needs a trial in which several stall at random.
+- **That seven shard threads caused the stolen time.** With two, the median and the tail of an update were no better. The nodes' own samples of that run were too large to fetch, and were lost.
