@@ -68,6 +68,8 @@ pub struct Dispatcher<W> {
     /// The nodes that have refused our token since any node last accepted it.
     refused_by: BTreeSet<NodeId>,
     stats: ClientStats,
+    /// Picks the one node that gets all gets and batches, and passes them on.
+    gateway: Option<usize>,
     rng: SmallRng,
 }
 
@@ -95,6 +97,7 @@ impl<W> Dispatcher<W> {
             awake_since: Instant(0),
             refused_by: BTreeSet::new(),
             stats: ClientStats::default(),
+            gateway: std::env::var_os("KORE_ONE_NODE").map(|_| seed as usize >> 1),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -537,7 +540,9 @@ impl<W> Dispatcher<W> {
                     self.confirm(now, correlation_id, call, effects);
                 }
                 CallStage::Sent { node, group, at } if now < call.pending.deadline => {
-                    if self.router.leader(group).is_some_and(|leader| leader != node) {
+                    if self.router.leader(group).is_some_and(|leader| leader != node)
+                        && self.gateway_for(&call.pending) != Some(node)
+                    {
                         self.end_attempt(now, call, INTERRUPTED, effects);
                     } else {
                         let wake = self.check_unanswered(now, node, group, at);
@@ -650,6 +655,13 @@ impl<W> Dispatcher<W> {
         }
     }
 
+    fn gateway_for(&self, pending: &PendingCall) -> Option<NodeId> {
+        let (first, ring) = (self.gateway?, &self.map().ring);
+        matches!(pending.request()?, Request::Get(_) | Request::Batch(_)).then_some(())?;
+        let mut nodes = ring.iter().cycle().skip(first % ring.len()).take(ring.len());
+        nodes.find(|&&it| !self.router.is_suspect(it)).copied()
+    }
+
     /// Sends a copy if a leader is known. Returns when to check on the call again, or `None` for a
     /// repeat that must wait for its turn.
     fn send(
@@ -663,6 +675,14 @@ impl<W> Dispatcher<W> {
             return Some(self.request_map(now));
         };
         pending.routed_to = partition;
+        if let Some(node) = self.gateway_for(pending) {
+            let group = partition.map_or(GroupId::Control, |it| self.map().group_of(it));
+            let options = kore_wire::CallOptions { direct: false, ..pending.send(now, node, group) };
+            let ClientTask::Request(request) = pending.message() else { unreachable!() };
+            let call = Call { correlation_id: self.last_correlation_id, options, request };
+            effects.push(Effect::Call { node, call });
+            return Some(self.check_unanswered(now, node, group, now));
+        }
         pending.coordinator =
             pending.batch_for_remote().zip(partition).and_then(|(batch, home)| {
                 let is_preferred = |it| (Some(it) == pending.coordinator) != pending.was_busy;

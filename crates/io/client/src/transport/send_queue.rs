@@ -36,6 +36,11 @@ const WRITE_BYTES: usize = 64 << 10;
 /// Timeouts travel in milliseconds.
 const TIMEOUT_UNIT: Duration = Duration::from_millis(1);
 
+/// How long a forwarding node lets calls wait, so that they share packets.
+static HOLD: std::sync::LazyLock<Option<Duration>> = std::sync::LazyLock::new(|| {
+    std::env::var("KORE_FORWARD_HOLD_MS").ok()?.parse().ok().map(Duration::from_millis)
+});
+
 type Socket = MaybeTlsStream<OwnedWriteHalf>;
 
 thread_local! {
@@ -91,7 +96,7 @@ pub struct CallSender {
 impl CallSender {
     pub fn send(&mut self, now: Instant, mut message: QueuedMessage) -> Result<(), Full> {
         let pause = now - std::mem::replace(&mut self.last_send, now);
-        if pause >= BURST_GAP {
+        if pause >= BURST_GAP && HOLD.is_none() {
             if self.socket.is_none() {
                 self.socket = self.queue.take_idle_socket().map(DirectWriter::new);
             }
@@ -146,6 +151,9 @@ impl SendQueue {
         }
         loop {
             self.has_queued.notified().await;
+            if let Some(hold) = *HOLD {
+                tokio::time::sleep(hold).await;
+            }
             let (mut socket, mut queued, first_queued) = {
                 let State { socket, queued, first_queued, .. } = &mut *self.state.lock();
                 // The sender can have it only if the messages were dropped unsent.
