@@ -151,10 +151,10 @@ impl Group {
         let (ours, theirs) = (state[asker], state[peer]);
         let longest = theirs.disk.log.max(if hears_z { state.z.log } else { 0 });
         let is_reduced = state.is_reduced(longest.max(ours.disk.log));
-        let may_testify = theirs.is_proven()
+        let may_assure = theirs.is_proven()
             && theirs.has_committed
             && (!theirs.is_stopping || self.has(Flaw::StoppingPeerIsAGuarantor));
-        let saw_stop = (may_testify && theirs.is_guarantor)
+        let saw_stop = (may_assure && theirs.is_guarantor)
             || (self.has(Flaw::AnyPeerIsAGuarantor) && is_reduced);
         state[peer].is_guarantor = false;
 
@@ -163,7 +163,7 @@ impl Group {
             || (ours.has_started_in_vain
                 && longest > ours.disk.log
                 && !self.has(Flaw::RestartHidesTheClone));
-        let is_cleared = saw_stop || may_testify;
+        let is_cleared = saw_stop || may_assure;
         let is_excused = ours.is_complete && !ours.disk.is_old && !theirs.disk.is_old;
         if (hears_z || is_excused || saw_stop) && !(is_reduced && may_have_twin && !is_cleared) {
             state[asker].floor = Some(longest);

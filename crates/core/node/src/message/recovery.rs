@@ -52,13 +52,13 @@ pub(crate) struct RecoveryResponse {
     /// The holders by the sender's map. The sender's driver adds the epoch that it has accepted of
     /// each, and the asker's saves those before it passes the response on.
     pub holders: Box<[(NodeId, Option<Epoch>)]>,
-    pub testimony: Testimony,
+    pub assurance: Assurance,
     pub dropped: Option<DroppedVoter>,
 }
 
 /// What a voter can say of the asker's earlier processes. See `replica/recovery/guarantors.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Testimony {
+pub(crate) enum Assurance {
     None,
     /// The sender is proven, is not stopping, and has taken part in a commit since its probation. So no
     /// process is still a guarantor of a stop of the sender's.

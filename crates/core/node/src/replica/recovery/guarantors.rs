@@ -26,7 +26,7 @@ use kore_partition::rare;
 use super::probation::Probation;
 use crate::Incarnation;
 use crate::context::Context;
-use crate::message::{DroppedVoter, Eligibility, Message, RecoveryResponse, Testimony};
+use crate::message::{Assurance, DroppedVoter, Eligibility, Message, RecoveryResponse};
 use crate::record::Membership;
 use crate::replica::RaftGroup;
 
@@ -51,7 +51,7 @@ struct PeerStop {
     /// The voter that it asks the group to drop.
     dead: Option<NodeId>,
     heard: Instant,
-    /// Whether our membership was reduced by then, and we could testify.
+    /// Whether our membership was reduced by then, and we could give an assurance.
     is_guaranteed: bool,
     /// The first process of that node to ask for our response since. No other is told of the stop.
     successor: Option<Incarnation>,
@@ -88,7 +88,7 @@ impl RaftGroup {
         dead: Option<NodeId>,
         cx: &mut Context,
     ) {
-        let is_guaranteed = self.is_reduced_for_good(cx) && self.may_testify(cx);
+        let is_guaranteed = self.is_reduced_for_good(cx) && self.may_assure(cx);
         let stop = PeerStop { dead, heard: cx.now.instant, is_guaranteed, successor: None };
         self.recovery.stops.of_peers.insert(from, stop);
         if is_guaranteed {
@@ -166,21 +166,21 @@ impl RaftGroup {
     }
 
     /// What we can say to this process of the `asker`, which is on probation.
-    pub(super) fn testify(
+    pub(super) fn assure(
         &mut self,
         asker: NodeId,
         process: Incarnation,
         cx: &Context,
-    ) -> Testimony {
+    ) -> Assurance {
         let stop = self.recovery.stops.of_peers.get_mut(&asker);
         let saw_stop = stop
             .is_some_and(|it| *it.successor.get_or_insert(process) == process && it.is_guaranteed);
-        if !self.may_testify(cx) {
-            Testimony::None
+        if !self.may_assure(cx) {
+            Assurance::None
         } else if saw_stop && self.is_reduced_for_good(cx) {
-            Testimony::SawStop
+            Assurance::SawStop
         } else {
-            Testimony::HasCommitted
+            Assurance::HasCommitted
         }
     }
 
@@ -188,7 +188,7 @@ impl RaftGroup {
     pub(super) fn has_guarantors(&self, probation: &Probation) -> bool {
         let newest = self.newest_membership(probation);
         let is_guarantor = |it: &RecoveryResponse| {
-            it.testimony == Testimony::SawStop && it.membership.voters == newest.voters
+            it.assurance == Assurance::SawStop && it.membership.voters == newest.voters
         };
         meets_every_quorum(newest, |it| {
             probation.recovery.responses.get(&it).is_some_and(is_guarantor)
@@ -200,7 +200,7 @@ impl RaftGroup {
     pub(super) fn doubters_of_our_disk(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let (newest, responses) =
             (self.newest_membership(probation), &probation.recovery.responses);
-        let clears_us = |it| responses.get(&it).is_some_and(|it| it.testimony != Testimony::None);
+        let clears_us = |it| responses.get(&it).is_some_and(|it| it.assurance != Assurance::None);
         if !self.is_reduced(newest, cx)
             || !self.may_have_twin(probation, cx)
             || !self.may_follow_a_drop(probation, cx)
@@ -282,9 +282,9 @@ impl RaftGroup {
         self.membership().all_voters().find(is_dead)
     }
 
-    /// A stopping process must not testify, because a copy of its disk may go on without it. The commit
+    /// A stopping process must give no assurance, because a copy of its disk may go on without it. The commit
     /// shows that the voters know this process, and that every earlier copy of its disk lacks an entry.
-    fn may_testify(&self, cx: &Context) -> bool {
+    fn may_assure(&self, cx: &Context) -> bool {
         self.is_proven()
             && !cx.state.is_stopping
             && self.raft.raft_log.committed > self.recovery.stops.proven_at

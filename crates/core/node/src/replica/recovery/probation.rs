@@ -221,7 +221,7 @@ impl RaftGroup {
             logged_voters: self.logged_voters(),
             is_stable_leader: self.is_stable_leader_without(from),
             arrival: self.recovery.arrival,
-            testimony: self.testify(from, request.round.incarnation, cx),
+            assurance: self.assure(from, request.round.incarnation, cx),
             dropped: self.recovery.stops.dropped(),
         };
         self.send(from, Message::RecoveryResponse(self.if_starting_over(response, cx)), cx);
