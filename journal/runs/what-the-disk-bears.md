@@ -28,6 +28,28 @@ At 130,000 each stall lasted five to seven seconds.
 **Two guesses were wrong.** The device has sectors of 512 bytes in blocks of 4 KiB, but writing whole blocks changed nothing. And the preload is not the cause.
 It can add to one stall, though: its 4 GB of checkpoints count towards the first cycle. That would explain the slow first seconds of [earlier runs](first-timing-of-the-lean-path.md), whose cycles may have begun with the preload.
 
+## Capacity
+
+**105,000 a second pass, and 110,000 are at the edge.** These ran on another such VM, an hour later.
+
+| offered | p50 / p99, ms | device bytes for an update | stolen CPU, s |
+|--:|--:|--:|--:|
+| 115,000 | 10.3 / 114 | 4,682 | 27 |
+| 105,000 | 8.6 / 13.5 | 4,705 | 5 |
+| 110,000 | 9.2 / 16.4 | 4,696 | 8 |
+| 110,000 | 8.7 / 23.0 | 4,790 | 2 |
+
+Just before them the probe ran for 78 s with Kore's mix, beside a compiler that wrote to memory. An update waits for three flushes, so a p99 over 5 ms leaves no room.
+
+| like Kore at | log, MiB/s | each ring, MiB | new data, MiB/s | p99 of a flush, ms |
+|--:|--:|--:|--:|--:|
+| 110,000 | 300 | 580 | 174 | 47, mostly from its first 16 s, while the build began |
+| 125,000 | 341 | 580 | 198 | 4.5 |
+
+So the disk's edge is at about 125,000, and Kore stays 12 to 16% below it.
+
+**A node that is away.** At 55,000 a second, one node was frozen for ten seconds. It fetched no byte of a snapshot, and the run's p99 was 11.6 ms.
+
 ## What the limit allows
 
 These are sums. 8.2 GB in 35 s leave each node 2,730 MB, for its log's ring and for all else that it writes.
