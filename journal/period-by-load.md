@@ -79,6 +79,10 @@ That host then began to steal, up to 570 s from a run. So **the new rule has no 
 the generator 55, and both were saturated. The shards' profile was flat: `memmove` had about 5%, and no function of the kernel's had over 4%.
 
 At 1,000 a second the old build had medians of 3.5, 6.4 and 3.8 ms, and the new one 3.0, 5.8 and 4.8, while the host stole 8 to 31 s from each run. The period is zero there in both.
+Three idle nodes took 7 to 17% more CPU than the old build's. The new rule had added sums of seven histograms to each sample of the load. With one pass over the counters in their place, three idle nodes took 383, 399 and 398 ms in 5 s,
+beside 387, 414 and 396 for the build before the rule, on a busy machine.
+
+The run at 200,000 that lost 570 s ended unverified, and the script did not keep whether a check had failed or could not be made. Three runs on starved cores afterwards were all verified.
 
 ## Small machines
 
