@@ -65,6 +65,9 @@ The times are the meter's user time with its driver, with all builds at once on 
 **So 6% of the instructions were 2 to 4% of the time, and the build with the fewest was not the fastest.** The three parts of the last row were not timed apart.
 A profile by the clock shows why. Its hottest instructions all wait for memory: the atomic drop of a sub-batch just after its row was written, the index at a Resolve, the lock table, and the copies of entries.
 
+With these steps, 8,280 fresh seeds passed, over sixteen modes. 177 mutants of this path were planted in one build, each behind a switch, and all were caught.
+`sim-forget-early` failed at the fifth seed. `time-vote-unchecked` had stopped compiling, and was mended. The mutants that need real processes were not run.
+
 Wrong guesses:
 
 - *These steps would save 9,000.* Each saved about half of its estimate. Work that was taken out of a function came back as spills and bounds checks around it.
