@@ -48,6 +48,10 @@ Just before them the probe ran for 78 s with Kore's mix, beside a compiler that 
 
 So the disk's edge is at about 125,000, and Kore stays 12 to 16% below it.
 
+On a third VM, whose host was busy, the probe had a p99 of 243 ms with Kore's mix for 160,000. With the last row of the next table it had 52 ms.
+
+**Ten minutes at 88,000 a second missed there, and prove little:** the host stole 1,566 s of CPU. The p99 was 4.9 s, and 226,501 updates failed. The run was verified, and wrote 4,929 bytes for an update.
+
 **A node that is away.** At 55,000 a second, one node was frozen for ten seconds. It fetched no byte of a snapshot, and the run's p99 was 11.6 ms.
 
 ## What the limit allows
