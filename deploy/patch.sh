@@ -5,6 +5,7 @@ wait_until_healthy() { kore cluster status --wait 30m ${DOWN:+--except "$DOWN"};
 
 wait_until_healthy
 for host in "$@"; do
+  # shellcheck disable=SC2029 # PATCH is set on this side.
   ssh "$host" "${PATCH:?name the command that patches a host}"
   ssh "$host" systemctl stop kore
   ssh "$host" systemctl reboot || test $? = 255 # The reboot may cut the connection.

@@ -7,8 +7,8 @@ use crate::{Block, blocks, root};
 
 /// A test parses each use of these with the program's own parser.
 const PARSED: [&str; 3] = ["kore", "kore-faults", "cargo xtask"];
-/// A test runs each block that uses these.
-const RUN: [&str; 2] = ["deploy/patch.sh", "ssh $host sudo install"];
+/// A test runs each block that uses these. A variable reads as 1.
+const RUN: [&str; 2] = ["deploy/patch.sh", "ssh 1 sudo install"];
 /// The shell's own words, which need no test.
 const BUILT_IN: [&str; 9] = ["for", "done", "if", "fi", "export", "echo", "exit", "cd", "sleep"];
 
