@@ -70,7 +70,7 @@ Read these five first:
 | [lost-majority](lost-majority.md) | What if a majority is gone for good? | One command fences the lost nodes, and has each group's best survivor go on alone. | Stands. |
 | [flush-record](flush-record.md) | What shows that a restarted node's disk is complete, if the network may lie? | Its machine keeps the position of its last flush in memory. | Stands. |
 | [epoch-series](epoch-series.md) | How does a node that was only killed rule out a clone, while a replica is away? | The processes that hand one flush record on share an epoch's number, so a clone fences them all. | Stands. |
-| [planned-reboots](planned-reboots.md) | How does a node return from a reboot beside a dead one? | Its groups drop the dead voter for the length of the stop, and a replica that stays up is its guarantor. | Stands. |
+| [planned-reboots](planned-reboots.md) | How does a node return from a reboot beside a dead one? | Its groups drop the dead voter for the length of the stop, and a replica that stays up is its guarantor. | Taken out: an old disk could lose writes. |
 | [clean-stop](clean-stop.md) | How does a node come back, at any address, while another is down? | A clean stop records who was absent, and only those are not waited for. | Replaced by [flush-record](flush-record.md). |
 | [identity](identity.md) | Who is at an address? | Epochs fence clones, clients name the node that they mean, and an empty disk replaces only a member that can be spared. | Stands, but an empty disk now waits for a command. |
 | [member-is-its-disk](member-is-its-disk.md) | What does an empty directory mean? | Silence. Only a command or the control group founds, replaces or retires a member, and no timer ends a wait. | Stands. |

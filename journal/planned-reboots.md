@@ -1,7 +1,10 @@
 # A planned reboot beside a dead node
 
-**Before a clean stop, a node has its groups drop a dead voter. A replica that stays up is then a *guarantor*, whose word ends the
-node's probation. The groups take the dead voter back as soon as the node has returned.**
+**A node that reboots beside a dead one still waits for `trust-disk`. A rule that ended that wait was built, and taken out before any release:
+with it, an old disk could lose writes that it cannot lose without it.**
+
+Before a clean stop, a node had its groups drop the dead voter. A replica that stayed up was then a *guarantor*, whose word ended the node's probation.
+The code, its models, mutants and scenarios are in `18fba003`, and three later fixes in `c7656e27`. The sections up to [the review](#why-it-was-taken-out) describe that code.
 
 ## The problem
 
@@ -72,3 +75,27 @@ It lets both disks be old at once. It leaves out a round that hears Z while both
 - Writes that are made while Z is dead are on two disks, as before. If both disks forget them and Z returns, they are lost, as before.
 - Step 5 misses a drop if Z's log ends between a drop and its return as a voter, and Z has restarted since. Z must have been up for just that second. A loss then also takes a replaced guarantor that runs on, and an old disk of X. A mark in the membership would close it, but changes a stored layout. The models leave this out.
 - Step 5 sees a clone only if its machine has another name, as [bug 132](bugs/bug-132-original-after-its-clone.md)'s rule does.
+
+## Why it was taken out
+
+A second reader scripted three faults in the simulator. Each showed, and each was fixed:
+
+| fault | cause | fix |
+|---|---|---|
+| **Two leaders served at once,** in a group of five. | Two guarantors of four voters let a clone of X go on, which the leader never met. The leader took Z back, which had only been cut off. X's original then went on by its flush record, and those three were a quorum. [That shortcut](flush-record.md) assumes that a clone has been heard by every voter. | With an even number of voters, acknowledgements carry epochs, and none on the fast path commits a change of voters. |
+| A guarantor's clone went on beside it. | Z's log ended as a learner's, which step 5 took for a newcomer's. | A holder that has entries and is no learner counts as dropped. |
+| The group kept two voters, with Z still dead. | Only running processes remembered the drop, and X and Y had both restarted. | Replay finds the drop, while the log has it. |
+
+The models had missed the first, since the one with clones has three nodes. `--reboots` clones only the guarantor.
+
+Three more ways to lose a write were argued from the code, and not run. In each, Y is cut off and runs on, and the group goes on without it. X then returns with the disk that it had at its stop, and reaches only Y.
+Y speaks for it, and the two serve an old history. Without the rule, X waits for Z, which knows better.
+
+| how the group goes on without Y | what would close it |
+|---|---|
+| A clone of Y has the same machine name. | Every start in a reduced membership waits, unless it has a flush record, a clean stop or a voter's word. A power cut of Y then needs `trust-disk`, even with all nodes back. |
+| Z is replaced during X's absence, so step 5 sees no drop, and a clone of Y goes on. | A mark in the stored membership. |
+| `recover` is run without Y, which the operator could not switch off. | Nothing was found. A mark does not help, since Y hears nothing. |
+
+All three have one root: **a guarantor's word has no end, and a guarantor that is cut off cannot tell that from X's reboot.** The next attempt should bound it, by a lease that a clone and `recover` wait out.
+Its model needs five voters with two copies of X, `replace` and `recover`.

@@ -127,7 +127,7 @@ impl WorkerState {
     }
 
     /// Updates this view from another worker's message.
-    pub fn learn(&mut self, message: &LocalMessage, now: Instant) {
+    pub fn learn(&mut self, message: &LocalMessage) {
         self.disk.learn(message);
         self.limits.learn(message);
         self.health.learn(message);
@@ -135,7 +135,6 @@ impl WorkerState {
         match message {
             LocalMessage::Map(map) => {
                 self.disk.returned.extend(returned_groups(self.config.id, &self.map, map));
-                self.health.follow_map(map, now);
                 self.map = Arc::clone(map)
             }
             LocalMessage::MapCurrent(as_of) => self.map_current_as_of = *as_of,

@@ -155,6 +155,4 @@ pub(crate) struct DiskEvidence {
     pub is_old: bool,
     /// The groups in which an old disk has since ended a probation, and so no longer counts as old.
     pub caught_up: BTreeSet<GroupId>,
-    /// Whether the WAL ends with the stop of a process that had been proven.
-    pub has_stopped_cleanly: bool,
 }

@@ -90,6 +90,4 @@ pub const RARE_PATHS: &[&str] = &[
     "pending adds could overflow",
     "the checkpoint of an unloaded state was lost",
     "the log recognised a repeated request ID",
-    "a disk that may have a twin waited in a reduced membership",
-    "guarantors let a node return beside a dead one",
 ];

@@ -54,8 +54,6 @@ pub struct LocalReplicaStatus {
     pub restoring: bool,
     /// The replica has restarted, and may not stand for election until it has caught up.
     pub on_probation: bool,
-    /// The node is stopping, and its group is still arranging for it to return beside a dead replica.
-    pub delays_stop: bool,
     /// The replica is behind, and its node has no memory for what it would have to load.
     pub lacks_memory: bool,
     /// If it leads: some keys may have expired in a pause or a stop, so requests for them wait.

@@ -66,6 +66,7 @@ pub(crate) enum WalRecord {
     /// The replica had committed an entry in this gap. Its earlier records are void, and so is any
     /// checkpoint from before the gap's end.
     Diverged(EpochGap),
+    /// Only earlier releases wrote it.
     Stop(StopRecord),
     /// Where cluster time begins, in a cluster that was restored from a backup.
     TimeOrigin(kore_model::TimeOrigin),

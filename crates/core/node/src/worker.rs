@@ -166,7 +166,7 @@ impl Worker {
             Input::Local(envelope) => {
                 // A new map may retire a node, whose run must then take no more.
                 self.state.outbox.close_all(effects);
-                self.state.learn(&envelope.0, now.instant)
+                self.state.learn(&envelope.0)
             }
             _ => {}
         }

@@ -7,8 +7,6 @@
 //! A group may have a *leaver*: a voter that has just been removed, and does not know that. It may
 //! campaign, but is sent no entries and does not respond. Once the group has *arrived*, every voter
 //! has the new membership on its disk, and the leaver is no longer waited for.
-//!
-//! In a *reduced* group, the reports of half the voters are enough, and a dropped leaver gets any vote.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -39,18 +37,6 @@ fn a_leaver_need_not_be_waited_for_if_the_new_membership_denies_it_votes() {
 }
 
 #[test]
-fn guarantors_that_meet_every_quorum_are_enough_if_the_voters_are_even() {
-    assert!(Group::reduced(2).holds());
-    assert!(Group { elections: 2, ..Group::reduced(4) }.holds());
-    assert!(!Group { has_leaver: false, ..Group::reduced(5) }.holds());
-}
-
-#[test]
-fn a_voter_must_be_dropped_by_a_joint_change() {
-    assert!(!Group { flaw: Some(Flaw::NoJointStep), ..Group::reduced(2) }.holds());
-}
-
-#[test]
 fn a_forgetful_majority_goes_unnoticed() {
     assert!(!Group { forgetful_max: 2, ..Group::of_three() }.holds());
 }
@@ -73,7 +59,6 @@ struct Group {
     has_commit: bool,
     has_leaver: bool,
     has_arrived: bool,
-    is_reduced: bool,
     flaw: Option<Flaw>,
 }
 
@@ -84,7 +69,6 @@ enum Flaw {
     ReportsFromAnyRun,
     AnyLeaderIsBelieved,
     LeaverGetsVotes,
-    NoJointStep,
 }
 
 type Term = u8;
@@ -162,7 +146,6 @@ impl Group {
             has_commit: false,
             has_leaver: false,
             has_arrived: false,
-            is_reduced: false,
             flaw: None,
         }
     }
@@ -173,10 +156,6 @@ impl Group {
 
     fn arrived() -> Self {
         Self { has_arrived: true, ..Self::with_leaver() }
-    }
-
-    fn reduced(size: usize) -> Self {
-        Self { size, is_reduced: true, ..Self::arrived() }
     }
 
     fn of_five() -> Self {
@@ -232,7 +211,6 @@ impl Group {
         let is_shunned = theirs.is_outside
             && self.has_arrived
             && !ours.has_old_membership
-            && !self.is_reduced
             && self.flaw != Some(Flaw::LeaverGetsVotes);
         let raft = floor.filter(|_| theirs.term >= ours.term).and_then(|floor| match theirs.role {
             Role::Candidate { .. } if is_shunned => None,
@@ -270,8 +248,7 @@ impl Group {
         *round = Round { term, log_end, heard: round.heard | 1 << from, stable_leader };
         let is_led = stable_leader > 0 && stable_leader == term;
         let is_waiting = self.has_leaver && !self.has_arrived && !is_led;
-        let needed = if self.is_reduced { self.size.div_ceil(2) } else { self.size - 1 };
-        if round.heard.count_ones() as usize == needed && !is_waiting {
+        if round.heard.count_ones() as usize == self.size - 1 && !is_waiting {
             if floor.is_none() {
                 ours.has_voted = self.flaw != Some(Flaw::VoteUnspent);
                 ours.term = ours.term.max(term);
@@ -330,8 +307,8 @@ impl Model for Group {
         match step {
             Step::Stand(it) => {
                 state.elections += 1;
-                let counts = !was[it].is_outside || self.flaw == Some(Flaw::NoJointStep);
-                let (term, role) = (was[it].term + 1, Role::Candidate { votes: u8::from(counts) });
+                let (term, role) =
+                    (was[it].term + 1, Role::Candidate { votes: u8::from(!was[it].is_outside) });
                 replicas[it] = Replica { term, has_voted: true, role, ..was[it] };
             }
             Step::Vote { voter, candidate } => {

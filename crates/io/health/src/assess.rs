@@ -119,7 +119,7 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
 }
 
 /// The worst fault that one node can see, and that makes it a bad time to stop another. A peer that the map
-/// shows as silent is none: whoever stops nodes must know of that one, and a stop beside it is safe.
+/// shows as silent is none: that one fails its own probe, and whoever stops nodes must ask them all.
 pub fn reason_to_wait(map: &ClusterMap, status: &NodeStatus) -> Option<Problem> {
     let is_known = |cause: &ProblemCause| matches!(cause, ProblemCause::CutOff { peers, .. } if peers.iter().all(|&it| map.is_silent(it)));
     let mut findings = Findings::new(map);

@@ -25,7 +25,6 @@ mod misplaced_trust;
 mod moves;
 mod nemesis;
 mod oracle;
-pub mod reboots;
 mod rng;
 mod run;
 mod schedule;
@@ -52,7 +51,7 @@ pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
 pub use run::{
     Report, run, run_mixed, run_with, run_with_backups, run_with_follower, run_with_moves,
-    run_with_promotions, run_with_reboots, run_with_switch, run_with_tier,
+    run_with_promotions, run_with_switch, run_with_tier,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::{Ntp, Shape};

@@ -52,9 +52,6 @@ struct Args {
     /// Move one partition again and again, while a host forgets
     #[arg(long, conflicts_with_all = ["Features", "mixed", "backups"])]
     moves: bool,
-    /// Reboot machines in turn beside dead ones, with old disks, clones and power cuts
-    #[arg(long, conflicts_with_all = ["Features", "mixed", "backups", "moves"])]
-    reboots: bool,
 }
 
 impl Args {
@@ -66,7 +63,6 @@ impl Args {
             Self { follow: true, .. } => kore_sim::run_with_follower(seed, self.trace),
             Self { backups: true, .. } => kore_sim::run_with_backups(seed, self.trace),
             Self { moves: true, .. } => kore_sim::run_with_moves(seed, self.trace),
-            Self { reboots: true, .. } => kore_sim::run_with_reboots(seed, self.trace),
             Self { mixed: true, .. } => kore_sim::run_mixed(seed, self.trace),
             _ if is_tier_alone => kore_sim::run_with_tier(seed, self.trace),
             _ => kore_sim::run_with(self.features, seed, self.trace),

@@ -132,11 +132,6 @@ pub fn run_with_moves(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     run_traced(trace, |_| crate::moves::simulate(seed))
 }
 
-/// Runs a seed of the kind in which machines are rebooted beside dead ones.
-pub fn run_with_reboots(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |_| crate::reboots::simulate(seed))
-}
-
 fn run_traced(
     trace: Option<Level>,
     simulate: impl FnOnce(&TraceSubscriber) -> Judgement<Report>,

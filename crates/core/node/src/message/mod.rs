@@ -8,8 +8,7 @@ mod transfer;
 
 pub use self::link::{LinkDelays, LinkReadings, LinkReport};
 pub(crate) use self::recovery::{
-    Assurance, DroppedVoter, RecoveryRequest, RecoveryResponse, RoundId, SalvageRequest,
-    SalvageResponse,
+    RecoveryRequest, RecoveryResponse, RoundId, SalvageRequest, SalvageResponse,
 };
 pub(crate) use self::replica::{
     Eligibility, FastAppend, FastAppendAck, Message, OFFER, RaftMessage, ReadIndexId, Room,

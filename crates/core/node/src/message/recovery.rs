@@ -52,27 +52,6 @@ pub(crate) struct RecoveryResponse {
     /// The holders by the sender's map. The sender's driver adds the epoch that it has accepted of
     /// each, and the asker's saves those before it passes the response on.
     pub holders: Box<[(NodeId, Option<Epoch>)]>,
-    pub assurance: Assurance,
-    pub dropped: Option<DroppedVoter>,
-}
-
-/// What a voter can say of the asker's earlier processes. See `replica/recovery/guarantors.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Assurance {
-    None,
-    /// The sender is proven, is not stopping, and has taken part in a commit since its probation. So no
-    /// process is still a guarantor of a stop of the sender's.
-    HasCommitted,
-    /// The sender is a guarantor of the stop of the asker's last process.
-    SawStop,
-}
-
-/// A dead voter that a group has dropped for a planned stop, and will take back.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct DroppedVoter {
-    pub node: NodeId,
-    /// The group's count of moves at the time.
-    pub moves: u32,
 }
 
 /// Asks a peer for its consent, and for the salvaged entries that continue the sender's log.

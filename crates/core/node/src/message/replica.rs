@@ -37,10 +37,6 @@ pub(crate) enum Message {
     /// Answers a `RecoveryRequest`: the sender has nothing of the group, by its map of this version.
     NoReplica(u64),
     Summary(Box<StateSummary>),
-    /// The sender's node is stopping, and needs guarantors. It names any voter that it wants dropped.
-    Stopping(Option<NodeId>),
-    /// Answers `Stopping`: the sender will be a guarantor.
-    StopGuaranteed,
 }
 
 kore_partition::codec_enums! {

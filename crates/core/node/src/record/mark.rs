@@ -35,8 +35,7 @@ pub(crate) struct MarkScope {
     pub caught_up: Vec<GroupId>,
 }
 
-/// Follows the last mark of a process that had been proven, and has halted. Only earlier releases named
-/// absent nodes, or wrote one that was not final.
+/// Unused. Earlier releases ended their WAL with it at a clean stop, and that must still be read.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct StopRecord {
     incarnation: Incarnation,
@@ -57,16 +56,6 @@ struct AttestorId {
     node: NodeId,
     incarnation: Incarnation,
     attestations: u32,
-}
-
-impl StopRecord {
-    pub fn new(incarnation: Incarnation) -> Self {
-        Self { incarnation, absent: Vec::new(), is_final: true }
-    }
-
-    pub fn follows(&self, mark: &WalMark) -> bool {
-        self.is_final && self.incarnation == mark.incarnation
-    }
 }
 
 impl WalMark {

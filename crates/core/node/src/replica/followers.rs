@@ -197,8 +197,7 @@ impl RaftGroup {
         least
     }
 
-    /// Proposes the next change of membership towards the replicas that the cluster map names, or
-    /// towards those that a planned stop needs.
+    /// Proposes the next change of membership towards the replicas that the cluster map names.
     pub(super) fn follow_map(&mut self, cx: &Context) {
         let membership = self.membership();
         // If the membership names a node that our map lacks, then our map is stale.
@@ -210,7 +209,7 @@ impl RaftGroup {
             // A lone voter leads before its term is synced, and after a crash it leads that term again.
             && self.established_term().is_some()
             && !self.raft.has_pending_conf()
-            && let Some(next) = self.next_membership(is_ready, cx)
+            && let Some(next) = membership.step(cx.replicas(self.group), is_ready)
             // A leader never removes itself. It transfers leadership, and the new leader removes
             // it.
             && next.has_voter(cx.id())

@@ -263,7 +263,6 @@ impl RaftGroup {
             Message::FastAppendAck(ack) => self.receive_fast_append_ack(from, ack, cx),
             Message::Raft(message) => {
                 self.note_eligibility(from, message.eligibility, cx);
-                self.note_return(from, message.eligibility);
                 self.limits.note_room(from, message.room);
                 self.peer_moves.insert(from, message.moves);
                 let is_needed = message.is_needed;
@@ -284,8 +283,6 @@ impl RaftGroup {
             Message::NoReplica(map_version) => self.note_no_replica(from, map_version),
             Message::SalvageRequest(request) => self.answer_salvage_request(from, request, cx),
             Message::SalvageResponse(response) => self.note_salvage_response(from, *response),
-            Message::Stopping(dead) => self.note_stop(from, dead, cx),
-            Message::StopGuaranteed => self.note_guarantor(from),
             // Only a data group has events, and its shard takes these.
             Message::History(_) | Message::Summary(_) => {}
             Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
@@ -304,7 +301,6 @@ impl RaftGroup {
         }
         self.release_log(cx);
         self.send_recovery_requests(cx);
-        self.announce_stop(cx);
         self.leader_transfer.tick(self.raft.lead_transferee.is_some());
         self.tick_election(cx);
         self.in_sync.tick(self.last_log_id().index, self.is_leader(), cx.now.instant);
@@ -347,9 +343,7 @@ impl RaftGroup {
             let &LogEntry { term, is_membership, ref payload, .. } = self.entry(LogIndex(index));
             if is_membership {
                 let old = self.membership().clone();
-                let next = postcard::from_bytes(payload).expect("a leader wrote it");
-                self.note_membership(&next, cx);
-                self.apply_membership(next);
+                self.apply_membership(postcard::from_bytes(payload).expect("a leader wrote it"));
                 self.raft.mut_store().membership_since = LogId { term, index };
                 // Record the commit index. Otherwise a restart would bring back the old membership,
                 // whose quorum may be gone by then.
@@ -401,7 +395,6 @@ impl RaftGroup {
             waiting_for: self.waiting_for(cx),
             restoring: self.is_restoring(),
             on_probation: !self.is_proven(),
-            delays_stop: self.delays_stop(cx),
             lacks_memory: self.lacks_memory(cx),
             has_keys_in_doubt: false,
             refused_numbers: Vec::new(),

@@ -1,24 +1,16 @@
 //! What a worker knows of which nodes are silent or slow.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::ClusterMap;
-use kore_model::{Instant, NodeId};
+use kore_model::NodeId;
 
 use crate::local_message::LocalMessage;
 use crate::message::LinkReport;
 
-/// A node counts as dead once the map has shown it as silent for this long. A planned stop drops a dead
-/// voter, which then cannot stand in for the stopped node, so one that only restarts must not count.
-const DEAD_AFTER: Duration = Duration::from_secs(10);
-
 #[derive(Debug, Default)]
 pub(crate) struct PeerHealth {
-    /// The nodes that the map shows as silent, and from when each counts as dead. It is `None` until the
-    /// worker has its first map.
-    dead_from: Option<BTreeMap<NodeId, Instant>>,
     /// The peers that do not answer the failure detector's pings.
     pub silent_peers: BTreeSet<NodeId>,
     /// The nodes that are demoted for being slow, among this node and its neighbours.
@@ -41,21 +33,6 @@ pub(crate) struct PeerHealth {
 impl PeerHealth {
     pub fn link_of(&self, neighbour: NodeId) -> LinkReport {
         self.links.iter().find(|it| it.0 == neighbour).map(|it| it.1).unwrap_or_default()
-    }
-
-    pub fn is_dead(&self, node: NodeId, now: Instant) -> bool {
-        self.dead_from.as_ref().and_then(|it| it.get(&node)).is_some_and(|&from| now >= from)
-    }
-
-    /// The map's own times will not do, because they restart whenever one of many silent nodes returns.
-    /// A silence in the first map is older than this process.
-    pub fn follow_map(&mut self, map: &ClusterMap, now: Instant) {
-        let from = |node| match &self.dead_from {
-            Some(known) => known.get(&node).copied().unwrap_or(now + DEAD_AFTER),
-            None => now,
-        };
-        let silent = map.nodes().map(|(node, _)| node).filter(|&node| map.is_silent(node));
-        self.dead_from = Some(silent.map(|node| (node, from(node))).collect());
     }
 
     pub fn learn(&mut self, message: &LocalMessage) {

@@ -52,7 +52,7 @@ use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
 use crate::message::{LinkReport, NodeHeartbeat};
-use crate::record::{MarkScope, StopRecord, WalMark};
+use crate::record::{MarkScope, WalMark};
 use crate::replica::{RAFT_TICK, RaftGroup};
 use crate::state::{gained_groups, returned_groups};
 use crate::stored::{decode_map, encode_map};
@@ -194,7 +194,7 @@ impl SystemWorker {
             | WalRecord::Leaps(_)
             | WalRecord::TimeStanding(_)
             | WalRecord::Pause(_) => self.clock.replay(&record),
-            WalRecord::Stop(stop) => self.previous.replay_stop(&stop),
+            WalRecord::Stop(_) => {}
             record => self.control.replay(record, location)?,
         }
         Ok(())
@@ -469,10 +469,6 @@ impl SystemWorker {
                 *running_shards -= 1;
                 if *running_shards == 0 {
                     self.write_mark(&Arc::clone(&cx.state.map), cx);
-                    if self.was_proven {
-                        let stop = StopRecord::new(cx.state.config.incarnation);
-                        cx.state.wal.append(GroupId::Control, &WalRecord::Stop(stop));
-                    }
                     cx.state.wal.close_chunk(cx.now.instant, cx.effects);
                 }
             }
@@ -771,6 +767,6 @@ impl SystemWorker {
 
 /// Gives a message to every worker of the node, this one first.
 fn announce(message: LocalMessage, cx: &mut Context) {
-    cx.state.learn(&message, cx.now.instant);
+    cx.state.learn(&message);
     cx.send_to_shards(&message);
 }

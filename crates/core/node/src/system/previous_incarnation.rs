@@ -2,8 +2,8 @@
 //!
 //! Only the node's own machine can show that, because a closed connection or a refused one may be
 //! the work of a proxy or a firewall. The one proof is that the WAL reaches the position in the
-//! machine's [`crate::FlushRecord`]. The record of a clean stop is no proof, since it goes back in
-//! time with the disk.
+//! machine's [`crate::FlushRecord`]. A clean stop leaves none on the disk, since whatever it writes
+//! there goes back in time with the disk.
 //!
 //! The proof holds only for the groups in which some process of the same [series](crate::Epochs) was
 //! past probation. It does not show that no later incarnation has run on another machine. That is for
@@ -18,7 +18,7 @@ use kore_model::NodeId;
 use kore_partition::rare;
 
 use crate::local_message::DiskEvidence;
-use crate::record::{MarkScope, StopRecord, WalMark};
+use crate::record::{MarkScope, WalMark};
 use crate::state::{gained_groups, returned_groups};
 use crate::{DiskState, FlushRecord, NodeConfig, WalPosition};
 
@@ -30,7 +30,6 @@ pub(super) struct PreviousIncarnation {
     /// The groups that maps have given the node since that mark, which does not speak for them.
     gained: Vec<GroupId>,
     returned: Vec<GroupId>,
-    has_stopped: bool,
 }
 
 impl PreviousIncarnation {
@@ -40,10 +39,6 @@ impl PreviousIncarnation {
 
     pub fn replay_mark(&mut self, mark: WalMark) {
         *self = Self { mark: Some((mark, self.next_scope.take())), ..Self::default() };
-    }
-
-    pub fn replay_stop(&mut self, stop: &StopRecord) {
-        self.has_stopped = self.mark.as_ref().is_some_and(|(mark, _)| stop.follows(mark));
     }
 
     pub fn replay_map(&mut self, node: NodeId, old: &ClusterMap, new: &ClusterMap) {
@@ -95,16 +90,6 @@ impl PreviousIncarnation {
         } else if has_last_flush == Some(true) {
             rare!("a disk had its last flush");
         }
-        let has_stopped_cleanly = self.has_stopped && config.disk == DiskState::Intact;
-        DiskEvidence {
-            writer,
-            ended_series,
-            complete,
-            unproven,
-            returned,
-            is_old,
-            caught_up,
-            has_stopped_cleanly,
-        }
+        DiskEvidence { writer, ended_series, complete, unproven, returned, is_old, caught_up }
     }
 }

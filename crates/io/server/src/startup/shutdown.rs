@@ -22,9 +22,6 @@ use crate::shared::upgrade::Switch;
 /// stopping too.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
-/// Dropping a voter takes two commits, so only a group that cannot commit takes this long.
-const GUARANTOR_TIMEOUT: Duration = Duration::from_secs(10);
-const GUARANTOR_POLL: Duration = Duration::from_millis(50);
 /// The node serves on for this long, so that clients learn of the new leaders. A call that comes
 /// after the exit hangs until the kernel has freed our memory, because only then does it close our
 /// sockets.
@@ -79,27 +76,7 @@ async fn transfer_leaderships(node: &Node) {
         Ok(()) => info!("other nodes have taken the lead"),
         Err(_) => warn!(groups = groups_to_transfer(node), "no replica took the lead in time"),
     }
-    find_guarantors(node).await;
     sleep(GRACE_PERIOD).await;
-}
-
-/// Waits until this node's groups have dropped any dead voter, so that it can return from a reboot
-/// without that voter. See `journal/planned-reboots.md`.
-async fn find_guarantors(node: &Node) {
-    let map = node.view.map();
-    if !map.nodes().any(|(it, _)| map.is_silent(it)) {
-        return;
-    }
-    let found = async {
-        for inbox in node.inboxes {
-            while inbox.status().await.replicas.iter().any(|it| it.delays_stop) {
-                sleep(GUARANTOR_POLL).await;
-            }
-        }
-    };
-    if timeout(GUARANTOR_TIMEOUT, found).await.is_err() {
-        warn!("a dead node is still a voter. After a reboot, this node may wait for it");
-    }
 }
 
 fn groups_to_transfer(node: &Node) -> usize {

@@ -181,12 +181,6 @@ impl Lab {
         Ok(())
     }
 
-    /// As [`Self::stop`], but as if the machine rebooted too.
-    pub fn shut_down(&mut self, node: usize) -> Result<()> {
-        self.cluster.forget_flush_record(node);
-        self.stop(node)
-    }
-
     pub fn kill_all(&mut self) -> Result<()> {
         self.cluster.check()?;
         say!(self, "  kill -9 all nodes");

@@ -120,10 +120,6 @@ pub enum Scenario {
     StopWhileDown,
     /// Copy A's disk at a clean stop, commit through A and B, put the copy back, take B away
     CleanStopTrap,
-    /// Reboot every node in turn beside a dead one, A with an old disk; they must serve by themselves
-    RebootBesideDead,
-    /// C is long dead, A dies, and C returns; B and C must serve by themselves
-    DeadNodeReturns,
     /// Stop or kill all nodes, and start all but one, with `trust-disk` on those that wait
     PartialReturn,
     /// The same with no operator, where disks are always trusted
@@ -250,8 +246,6 @@ impl Scenario {
             }
             Self::StopWhileDown => restarts::stop_while_down(lab, [a, b, c]).await?,
             Self::CleanStopTrap => return restarts::trap(lab, [a, b, c]).await,
-            Self::RebootBesideDead => restarts::reboot_beside_dead(lab, [a, c]).await?,
-            Self::DeadNodeReturns => restarts::dead_node_returns(lab, [a, c]).await?,
             Self::PartialReturn => restarts::partial_return(lab, c).await?,
             Self::AlwaysTrusted => return restarts::always_trusted(lab, c).await,
             Self::Storm => return storm(lab).await,

@@ -37,44 +37,6 @@ pub async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3]) -> Result<()> {
     pause(lab, 4000, 6000).await
 }
 
-pub async fn reboot_beside_dead(lab: &mut Lab, [a, c]: [usize; 2]) -> Result<()> {
-    lab.copy_disk(a)?;
-    let others = leave_dead(lab, c).await?;
-    for &node in &others {
-        lab.shut_down(node)?;
-        if node == a {
-            lab.restore_disk(a)?;
-        }
-        pause(lab, 0, 4000).await?;
-        lab.revive(node)?;
-        lab.expect_service().await?;
-        lab.expect_no_probation(&others).await?;
-    }
-    Ok(())
-}
-
-/// A group that had dropped C for good would wait for A.
-pub async fn dead_node_returns(lab: &mut Lab, [a, c]: [usize; 2]) -> Result<()> {
-    leave_dead(lab, c).await?;
-    lab.kill(a)?;
-    lab.revive(c)
-}
-
-/// Takes the node away for long enough that it counts as dead, and returns the others.
-async fn leave_dead(lab: &mut Lab, node: usize) -> Result<Vec<usize>> {
-    take_away(lab, node)?;
-    let operator = lab.operator()?;
-    wait::until("the map shows a silent node", || async {
-        let map = operator.describe().await?;
-        ensure!(map.nodes().any(|(it, _)| map.is_silent(it)), "it shows none");
-        Ok(())
-    })
-    .await?;
-    pause(lab, 11_000, 12_000).await?;
-    lab.expect_service().await?;
-    Ok((0..lab.nodes()).filter(|&it| it != node).collect())
-}
-
 pub async fn partial_return(lab: &mut Lab, away: usize) -> Result<()> {
     restart_all_but(lab, away)?;
     pause(lab, 2500, 4000).await?;

@@ -166,7 +166,7 @@ impl World {
         })
     }
 
-    pub(crate) fn heal(&mut self) {
+    fn heal(&mut self) {
         info!("all is healed");
         let cluster = &mut self.cluster;
         cluster.network.heal();

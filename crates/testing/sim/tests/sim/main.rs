@@ -51,7 +51,6 @@ mod near_limit;
 mod old_disk;
 mod order;
 mod overload;
-mod planned_reboots;
 mod promotions;
 mod queues;
 mod quotas;

@@ -104,11 +104,6 @@ fn a_fixed_set_passes_with_a_host_that_forgets_amid_moves() {
 }
 
 #[test]
-fn a_fixed_set_passes_with_reboots_beside_dead_nodes() {
-    pass("--reboots", 0..FIXED / 2, kore_sim::run_with_reboots);
-}
-
-#[test]
 fn a_fixed_set_passes_with_a_tier_whose_store_fails() {
     let report = pass("--tier", 0..80, kore_sim::run_with_tier);
     assert!(report.objects_deleted > report.runs && report.backups > 0, "{report:?}");

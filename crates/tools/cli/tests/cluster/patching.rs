@@ -3,7 +3,6 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use kore_local::Options;
 use tokio::task::block_in_place;
@@ -41,12 +40,9 @@ fn run(code: &str, hosts: &[&str], kore: &mut Kore) -> Vec<String> {
         };
         let node = hosts.iter().position(|it| *it == host).unwrap();
         if command == "systemctl stop kore" {
-            kore.nodes.forget_flush_record(node);
-            assert!(kore.nodes.stop(node).unwrap().success());
+            shut_down(node, kore);
         } else if command == "systemctl reboot" {
-            let boot = rand::random_range(1..1_000_000);
-            kore.nodes.options_mut().binary = rebooted_binary(kore.nodes.dir(), boot);
-            kore.nodes.restart(node).unwrap();
+            boot(node, kore);
             rebooted.push(host.to_owned());
         }
         writeln!(answers).unwrap();
@@ -55,7 +51,24 @@ fn run(code: &str, hosts: &[&str], kore: &mut Kore) -> Vec<String> {
     rebooted
 }
 
-/// Kills the nodes, and waits until they count as dead.
+fn shut_down(node: usize, kore: &mut Kore) {
+    kore.nodes.forget_flush_record(node);
+    assert!(kore.nodes.stop(node).unwrap().success());
+}
+
+fn boot(node: usize, kore: &mut Kore) {
+    let boot = rand::random_range(1..1_000_000);
+    kore.nodes.options_mut().binary = rebooted_binary(kore.nodes.dir(), boot);
+    kore.nodes.restart(node).unwrap();
+}
+
+/// The page's commands for when all nodes are up, and for when zone `c` is down.
+fn commands() -> [String; 2] {
+    let blocks = kore_docs::blocks().into_iter().filter(|it| it.page == "docs/patching.md");
+    Vec::from_iter(blocks.map(|it| it.code)).try_into().expect("the page has two blocks")
+}
+
+/// Kills the nodes, and waits until the map shows that.
 async fn lose(nodes: &[usize], kore: &mut Kore) {
     nodes.iter().for_each(|&node| kore.nodes.kill(node));
     until("the map shows them as silent", async || {
@@ -63,7 +76,20 @@ async fn lose(nodes: &[usize], kore: &mut Kore) {
         map.is_ok_and(|map| map.nodes().filter(|it| map.is_silent(it.0)).count() == nodes.len())
     })
     .await;
-    tokio::time::sleep(Duration::from_secs(12)).await;
+}
+
+/// Reboots the node while zone `c` is down, and does what the page says.
+async fn reboot_and_trust(node: usize, kore: &mut Kore) {
+    block_in_place(|| shut_down(node, kore));
+    boot(node, kore);
+    let address = kore.nodes.address(node).to_owned();
+    until("the node waits", async || {
+        let output = block_in_place(|| kore.command("cluster status").output().unwrap());
+        String::from_utf8_lossy(&output.stdout).contains("waits to hear from")
+    })
+    .await;
+    let [_, zone_down] = commands();
+    block_in_place(|| run(&format!("NODE={address}\n{zone_down}"), &[], kore));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -75,18 +101,18 @@ async fn three_secured_zones_are_patched_by_the_manual_and_again_with_one_zone_d
     let mut kore = start(&hosts, Options { secure: true, ..Kore::options(6) }).await;
     let user = kore.run(&format!("user create shop --grant read:table:{TABLE}")).text().to_owned();
     kore.run(&format!("table put {TABLE} order/7 paid")).text();
-    let mut blocks = kore_docs::blocks();
-    blocks.retain(|it| it.page == "docs/patching.md");
-    let [all_up, zone_down] = &blocks[..] else { panic!("the page has other blocks") };
+    let [all_up, _] = commands();
 
     let load = Load::start(&kore).await;
-    assert_eq!(block_in_place(|| run(&all_up.code, &hosts, &mut kore)).len(), 6);
+    assert_eq!(block_in_place(|| run(&all_up, &hosts, &mut kore)).len(), 6);
     // The harder case, in which the control group has no voter to spare.
     let voters = [0, 1, 2, 3, 4].map(|node| kore.nodes.address(node)).join(" ");
     kore.run(&format!("cluster voters {voters}")).text();
     kore.run("cluster status --wait 60s").text();
     lose(&[0, 3], &mut kore).await;
-    assert_eq!(block_in_place(|| run(&zone_down.code, &hosts, &mut kore)).len(), 4);
+    for node in [1, 4, 2, 5] {
+        reboot_and_trust(node, &mut kore).await;
+    }
 
     load.advance().await;
     let token = kore.nodes.dir().join("shop.token");
@@ -111,8 +137,10 @@ async fn two_nodes_with_no_ntp_are_rebooted_in_turn_beside_a_dead_one() {
     kore.run("cluster status --except 2").failed(1, &["Node 3 is unreachable"]);
     kore.run("cluster status --except d").failed(2, &["no node or rack is named `d`"]);
 
-    let code = "PATCH=true DOWN=3 deploy/patch.sh a b a b";
-    assert_eq!(block_in_place(|| run(code, &hosts, &mut kore)).len(), 4);
+    kore.run("cluster status --wait 60s --except 3").text();
+    for node in [0, 1, 0, 1] {
+        reboot_and_trust(node, &mut kore).await;
+    }
     load.advance().await;
     let http = kore.http(0);
     until("it is ready", async || http.get("/readyz/strict").await.status == 200).await;

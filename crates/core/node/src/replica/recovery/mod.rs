@@ -1,15 +1,13 @@
 //! What a replica may do while its disk is in doubt. [`Recovery`] has that state, and answers whether
 //! the replica may count towards a quorum, vote and lead. Only the files in here change it:
 //!
-//! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk`, `replacement`
-//!   and `guarantors`.
+//! - Disks that may have lost data: `probation`, `recovery_round`, `complete_disk` and `replacement`.
 //! - An operator's trust in such a disk: `trust`, `later_voters`, `divergence` and `forgetful_leader`.
 //! - A majority that is gone for good: `rebuild` and `salvage`.
 
 mod complete_disk;
 mod divergence;
 mod forgetful_leader;
-mod guarantors;
 mod later_voters;
 mod probation;
 mod rebuild;
@@ -21,7 +19,6 @@ mod trust;
 use kore_control::{GroupId, Placement};
 use kore_partition::EpochStart;
 
-use self::guarantors::PlannedStops;
 use self::probation::Probation;
 use self::rebuild::Rebuild;
 pub(crate) use self::salvage::Salvage;
@@ -50,7 +47,6 @@ pub(super) struct Recovery {
     rebuild: Option<Rebuild>,
     /// What lay beyond damage in the WAL. It is kept until probation ends.
     salvage: Salvage,
-    stops: PlannedStops,
 }
 
 impl Recovery {
@@ -73,7 +69,6 @@ impl Recovery {
             is_restored: group != GroupId::Control && log.is_restored(),
             rebuild: None,
             salvage: Salvage::default(),
-            stops: PlannedStops::default(),
         }
     }
 

@@ -12,7 +12,7 @@
 //!    floor. The replica is then *proven*.
 //!
 //! **A replica may vote again only once the responses, with its own disk, cover every term and every
-//! committed entry that any process of its node had a part in.** Four sets of responses do:
+//! committed entry that any process of its node had a part in.** Three sets of responses do:
 //!
 //! - Those of every holder, if the map names every member of the newest membership that they report.
 //!   A member is its disk, so an empty directory at its address is silence. A retired one is passed
@@ -22,7 +22,6 @@
 //! - Those that show a leader to be the latest, whose log has all that ever committed. So a node that
 //!   is leaving the group, which may be dead, need not respond.
 //! - Those of a quorum, if the [disk is complete](super::complete_disk).
-//! - Those of the [guarantors](super::guarantors) of a planned stop.
 //!
 //! This is safe while only a minority has lost data. If a majority is known to have, the replica
 //! waits until an operator lets it go on in a new [epoch](super::divergence), or has the group
@@ -151,7 +150,6 @@ impl RaftGroup {
             self.majority_with_data_loss(probation, cx),
             self.unplaced_members(probation, cx),
             self.quorum_of_the_original(probation, cx),
-            self.doubters_of_our_disk(probation, cx),
             self.checkers_of_the_map(cx),
         ];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
@@ -221,8 +219,6 @@ impl RaftGroup {
             logged_voters: self.logged_voters(),
             is_stable_leader: self.is_stable_leader_without(from),
             arrival: self.recovery.arrival,
-            assurance: self.assure(from, request.round.incarnation, cx),
-            dropped: self.recovery.stops.dropped(),
         };
         self.send(from, Message::RecoveryResponse(self.if_starting_over(response, cx)), cx);
     }
@@ -234,7 +230,6 @@ impl RaftGroup {
         cx: &Context,
     ) {
         self.note_arrival(response.arrival);
-        self.recovery.stops.learn_dropped(response.dropped);
         // A peer that has yet to hear of us would not pass our epoch on with its votes.
         let knows_us = !cx.state.config.may_have_original
             || response.holders.iter().any(|&(node, _)| node == cx.id());
@@ -292,7 +287,6 @@ impl RaftGroup {
         if is_trusted || has_reached_floor {
             self.election.campaign_if_preferred(self.raft.term);
             self.recovery.salvage = Default::default();
-            self.recovery.stops.proven_at = self.last_log_id().index;
         } else {
             self.recovery.probation = Some(probation);
         }
@@ -316,15 +310,9 @@ impl RaftGroup {
                 && self.quorum_of_the_original(probation, cx).is_empty()
                 && !self.may_have_unknown_peers(cx)
         };
-        let has_guarantors = self.has_guarantors(probation);
-        if has_guarantors && probation.floor.is_none() {
-            rare!("guarantors let a node return beside a dead one");
-        }
-        let is_covered = recovery.has_found_latest_leader(cx.id())
-            || ((has_heard_all() || self.is_excused(probation, cx) || has_guarantors)
-                && self.majority_with_data_loss(probation, cx).is_empty());
-        is_covered
-            && (probation.floor.is_some() || self.doubters_of_our_disk(probation, cx).is_empty())
+        recovery.has_found_latest_leader(cx.id())
+            || ((has_heard_all() || self.is_excused(probation, cx))
+                && self.majority_with_data_loss(probation, cx).is_empty())
     }
 
     /// Whether we have nobody to ask, by a map that may be from before the group grew. Otherwise it is

@@ -91,7 +91,6 @@ impl RecoveryRound {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::Assurance;
     use crate::record::{LogId, Membership};
 
     const VOTERS: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
@@ -113,8 +112,6 @@ mod tests {
             logged_voters: VOTERS.into(),
             is_stable_leader: node == 1,
             arrival: None,
-            assurance: Assurance::None,
-            dropped: None,
             holders: Box::default(),
         }
     }
