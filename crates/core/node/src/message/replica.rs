@@ -150,8 +150,8 @@ pub(crate) struct RaftMessage {
     pub eligibility: Eligibility,
     /// The sender's term history, if it leads and its log has an [epoch gap](crate::record::EpochGap).
     pub term_history: TermHistory,
-    /// The holders and [their epochs](crate::Envelope::holder_epochs), if the message is a vote, or has
-    /// a snapshot or a change of membership.
+    /// The holders and [their epochs](crate::Envelope::holder_epochs), if the message is a vote, has a
+    /// snapshot or a change of membership, or is an acknowledgement among an even number of voters.
     pub holders: Box<[(NodeId, Option<Epoch>)]>,
 }
 

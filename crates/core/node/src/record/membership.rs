@@ -60,6 +60,20 @@ impl Membership {
         (voters.iter().copied().collect(), learners.copied().collect())
     }
 
+    pub fn has_same_voters(&self, other: &Self) -> bool {
+        (&self.voters, &self.outgoing) == (&other.voters, &other.outgoing)
+    }
+
+    /// The voter that `next` has lost with none in its place, if this membership has so lost `earlier`.
+    /// It is forgotten at the next change of voters, or once it has been a learner and is no longer.
+    pub fn removed_voter(&self, next: &Self, earlier: Option<NodeId>) -> Option<NodeId> {
+        if self.has_same_voters(next) {
+            return earlier.filter(|it| next.learners.contains(it) || !self.learners.contains(it));
+        }
+        let removed = self.outgoing.difference(&next.voters).next().copied();
+        removed.filter(|_| next.voters.is_subset(&self.outgoing))
+    }
+
     /// The next membership on the way to `target`, if a change can be made now.
     pub fn step(&self, target: &[NodeId], caught_up: impl Fn(NodeId) -> bool) -> Option<Self> {
         let target = Self::of(target).voters;

@@ -127,6 +127,10 @@ impl RaftGroup {
             && !cx.is_disk_hung();
         if !(is_fast && raft_internals::try_note_ack(&mut self.raft, follower, log_id.index)) {
             self.note_eligibility(follower, eligibility, cx);
+            // The next heartbeat has it acknowledge again, in full.
+            if self.awaits_epochs_of(follower) {
+                return;
+            }
             self.step(self.raft_message(MessageType::MsgAppendResponse, follower, log_id), cx);
         }
     }

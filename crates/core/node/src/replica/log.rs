@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kore_model::LogIndex;
+use kore_model::{LogIndex, NodeId};
 use kore_partition::{RESTORED_INDEX, rare};
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
@@ -44,6 +44,8 @@ pub(crate) struct LogStorage {
     pub(super) membership: Option<Membership>,
     /// The membership has not changed since this entry.
     pub(super) membership_since: LogId,
+    /// The [removed voter](Membership::removed_voter) as of the end of replay, if the WAL still shows it.
+    pub(super) removed_voter: Option<NodeId>,
     /// The group's state as of `applied`, if it is small enough to need no checkpoint.
     pub(super) state: Bytes,
     /// The index and location of the last truncation point. Until there is one, this is index 0 and
@@ -235,8 +237,14 @@ impl LogStorage {
         (self.applied, self.state) = (self.applied.max(index), meta.state);
         self.term_history.merge(&meta.term_history);
         if index >= self.membership_since.index {
-            (self.membership, self.membership_since) = (Some(meta.membership), meta.applied);
+            self.set_membership(meta.membership, meta.applied);
         }
+    }
+
+    fn set_membership(&mut self, next: Membership, since: LogId) {
+        let old = self.membership.take().unwrap_or_default();
+        self.removed_voter = old.removed_voter(&next, self.removed_voter);
+        (self.membership, self.membership_since) = (Some(next), since);
     }
 
     /// Takes one of this replica's records from before the restart.
@@ -343,8 +351,7 @@ impl LogStorage {
     fn commit(&mut self, index: u64, committed: &mut Vec<LogEntry>) -> postcard::Result<()> {
         while let Some(entry) = self.evict(index) {
             if entry.is_membership {
-                self.membership = Some(postcard::from_bytes(&entry.payload)?);
-                self.membership_since = entry.log_id();
+                self.set_membership(postcard::from_bytes(&entry.payload)?, entry.log_id());
             }
             self.note_applied(LogId { term: entry.term, index: entry.index });
             committed.push(entry);

@@ -593,6 +593,7 @@ impl RaftGroup {
             // Whoever comes to lead, or learns of new voters, may never have met a clone.
             let names_holders = is_snapshot
                 || message.msg_type == MessageType::MsgRequestVoteResponse
+                || (message.msg_type == MessageType::MsgAppendResponse && self.acks_name_holders())
                 || message.entries.iter().any(|it| it.entry_type == EntryType::EntryConfChangeV2);
             let mut message = RaftMessage::new(message, self.eligibility(cx), term_history);
             if names_holders {

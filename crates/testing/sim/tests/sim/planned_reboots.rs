@@ -9,7 +9,7 @@ use kore_sim::lost_majority::recover;
 use kore_sim::reboots::{UNTIL_DEAD, await_return, shut_down};
 use kore_sim::{CALL_TIMEOUT, Delivery, DiskCopy, HostId, Judgement, Shape, World};
 
-use crate::order::{A_MOMENT, P0, boot, commit, replica, status};
+use crate::order::{A_MOMENT, P0, boot, commit, replica, status, terminate, update};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -21,9 +21,13 @@ fn for_each_seed(story: impl Fn(&mut World) -> Judgement) {
 }
 
 fn with_nodes(nodes: u32, story: impl Fn(&mut World) -> Judgement) {
+    with_shape(Shape::plain(nodes, 1), story);
+}
+
+fn with_shape(shape: Shape, story: impl Fn(&mut World) -> Judgement) {
     for seed in 0..5 {
         let run = || {
-            let mut world = World::new(Shape { churns: true, ..Shape::plain(nodes, 1) }, seed)?;
+            let mut world = World::new(Shape { churns: true, ..shape }, seed)?;
             world.cluster.cut_power(C);
             world.run_for(UNTIL_DEAD)?;
             commit(&mut world, "pending")?;
@@ -261,5 +265,104 @@ fn a_recovery_without_the_machine_that_never_boots_loses_nothing() {
         recover(world, &BTreeSet::from([NodeId(2)]))?;
         assert_eq!(status(world)?, "paid");
         world.history.judge()
+    });
+}
+
+/// Two guarantors of four let a clone go on, which the leader never meets. If the leader and the returning
+/// voter did not learn of it, they would be a quorum of five with the original.
+#[test]
+fn a_leader_that_takes_a_voter_back_has_fenced_the_original_of_a_clone() {
+    let mut shape = Shape::plain(5, 1);
+    shape.settings.replicas = 5;
+    for has_only_fast_acks in [false, true] {
+        with_shape(shape, |world| clone_behind_the_leaders_back(world, has_only_fast_acks));
+    }
+}
+
+fn clone_behind_the_leaders_back(world: &mut World, has_only_fast_acks: bool) -> Judgement {
+    // C is only cut off, since a probation would tell it of the clone.
+    start(world, C)?;
+    world.cluster.isolate(C);
+    world.run_for(UNTIL_DEAD)?;
+    let leading_node = replica(world, A).leader.expect("it has committed");
+    let leader = world.cluster.host_of(leading_node);
+    let mut others = (0..5).map(HostId).filter(|it| ![leader, C].contains(it));
+    let [original, one, other] = [(); 3].map(|()| others.next().expect("there are three"));
+    world.cluster.begin_stopping(original);
+    world.run_for(10 * A_MOMENT)?;
+    terminate(world, &[original])?;
+
+    let clone = world.cluster.start_clone(original);
+    let hide_from_the_leader = |world: &mut World| {
+        let network = &mut world.cluster.network;
+        [one, other].into_iter().for_each(|it| network.misdirect(it, original, clone));
+        [leader, C].into_iter().for_each(|it| network.cut(it, clone));
+    };
+    hide_from_the_leader(world);
+    world.expect("the clone has been told", |it| {
+        it.cluster.status(clone).iter().filter(|it| it.waiting_for.is_empty()).count() == 2
+    })?;
+    world.cluster.network.heal();
+    hide_from_the_leader(world);
+    world.cluster.network.intercept(move |it| {
+        let has_epochs = it.to == leading_node && it.envelope.holder_epochs().next().is_some();
+        if has_only_fast_acks && has_epochs { Delivery::Drop } else { Delivery::Pass }
+    });
+    for _ in 0..50 {
+        let operation = world.history.begin(update(world, "pending"));
+        world.send_copy(leader, operation, A_MOMENT);
+        world.run_for(A_MOMENT / 3)?;
+    }
+    assert!(has_only_fast_acks || replica(world, leader).voters.len() == 5);
+
+    for near in [leader, C, original] {
+        [one, other, clone].into_iter().for_each(|far| world.cluster.network.cut(near, far));
+    }
+    boot(world, original)?;
+    assert_waits(world, original)
+}
+
+/// As when both are restarted by one command. C must not stay out for as long as it is dead.
+#[test]
+fn a_dropped_voter_is_taken_back_though_every_process_that_dropped_it_has_ended() {
+    for_each_seed(|world| {
+        world.cluster.begin_stopping(B);
+        world.run_for(10 * A_MOMENT)?;
+        terminate(world, &[A, B])?;
+        world.cluster.start(A);
+        start(world, B)?;
+        commit(world, "paid")?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(replica(world, A).voters.len(), 3);
+        shut_down(world, A)?;
+        start(world, A)?;
+        world.recover_and_judge()
+    });
+}
+
+/// C was up only for the moment in which it was a learner, so its log does not show that it has been a voter.
+/// The others write so much during the stop that their logs no longer show the drop.
+#[test]
+fn a_clone_of_a_guarantor_waits_though_the_dropped_voter_knows_itself_as_a_learner() {
+    let shape = Shape { segment_bytes: 32 << 10, usual_log_bytes: 256 << 10, ..Shape::plain(3, 1) };
+    let large = &*"x".repeat(32 << 10).leak();
+    with_shape(shape, |world| {
+        shut_down(world, B)?;
+        world.cluster.start(B);
+        world.cluster.start(C);
+        world.expect("C is a learner", |it| {
+            it.cluster.status(C).iter().any(|it| it.group == P0 && it.learners == [NodeId(3)])
+        })?;
+        world.cluster.cut_power(C);
+        world.run_for(UNTIL_DEAD)?;
+        world.cluster.begin_stopping(B);
+        for _ in 0..100 {
+            commit(world, large)?;
+            world.run_for(A_MOMENT / 3)?;
+        }
+        shut_down(world, B)?;
+        let clone = clone_a(world);
+        [B, C].into_iter().for_each(|host| world.cluster.start(host));
+        assert_waits(world, clone)
     });
 }

@@ -20,6 +20,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kore_control::Placement;
 use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 
@@ -27,8 +28,8 @@ use super::probation::Probation;
 use crate::Incarnation;
 use crate::context::Context;
 use crate::message::{DroppedVoter, Eligibility, Message, RecoveryResponse, Testimony};
-use crate::record::Membership;
-use crate::replica::RaftGroup;
+use crate::record::{LogId, Membership};
+use crate::replica::{LogStorage, RaftGroup};
 
 /// A stopping node repeats its notice every Raft tick. After this long with none, it has ended, and a
 /// leader that needed it for a quorum has stepped down.
@@ -58,6 +59,14 @@ struct PeerStop {
 }
 
 impl PlannedStops {
+    /// Begins with any drop that the replayed log shows, since no running process may remember it.
+    pub fn new(log: &LogStorage, placement: &Placement) -> Self {
+        let is_drop = log.membership.as_ref().is_some_and(|it| is_reduced(it, &placement.replicas));
+        let dropped = log.removed_voter.filter(|&it| is_drop && placement.is_held_by(it));
+        let dropped = dropped.map(|node| DroppedVoter { node, moves: placement.moves });
+        Self { dropped, ..Self::default() }
+    }
+
     pub fn dropped(&self) -> Option<DroppedVoter> {
         self.dropped
     }
@@ -110,17 +119,31 @@ impl RaftGroup {
     /// Must be called before the `next` membership is applied.
     pub(in crate::replica) fn note_membership(&mut self, next: &Membership, cx: &Context) {
         let (old, moves) = (self.membership().clone(), self.moves(cx));
-        let is_drop = self.is_reduced(next, cx) && next.voters.is_subset(&old.outgoing);
+        let is_drop = is_reduced(next, cx.replicas(self.group));
         let stops = &mut self.recovery.stops;
-        if (&old.voters, &old.outgoing) != (&next.voters, &next.outgoing) {
+        let removed = old.removed_voter(next, stops.dropped.map(|it| it.node));
+        if old.has_same_voters(next) {
+            stops.dropped.take_if(|_| removed.is_none());
+        } else {
             stops.guarantors.clear();
             stops.of_peers.values_mut().for_each(|stop| stop.is_guaranteed = false);
-            let gone = old.outgoing.difference(&next.voters).next().filter(|_| is_drop);
-            stops.dropped = gone.map(|&node| DroppedVoter { node, moves });
-        } else {
-            let removed = &old.learners - &next.learners;
-            stops.dropped.take_if(|it| removed.contains(&it.node));
+            stops.dropped = removed.filter(|_| is_drop).map(|node| DroppedVoter { node, moves });
         }
+    }
+
+    /// Whether acknowledgements carry [epochs](crate::Epochs) to the leader. Two guarantors of four voters
+    /// let a clone go on that the leader has not met. One of them must acknowledge any fifth voter, and
+    /// the leader must fence the original before it counts that voter, or those three would be a quorum.
+    pub(in crate::replica) fn acks_name_holders(&self) -> bool {
+        self.membership().voters.len().is_multiple_of(2)
+    }
+
+    /// Whether the follower has yet to acknowledge a change of membership in a way that carries epochs.
+    pub(in crate::replica) fn awaits_epochs_of(&self, follower: NodeId) -> bool {
+        let progress = self.raft.prs().get(follower.0.into());
+        self.acks_name_holders()
+            && self.raft.has_pending_conf()
+            && progress.is_some_and(|it| it.matched < self.raft.pending_conf_index)
     }
 
     /// Whether our node should go on running, because the group can still get it guarantors.
@@ -201,7 +224,7 @@ impl RaftGroup {
         let (newest, responses) =
             (self.newest_membership(probation), &probation.recovery.responses);
         let clears_us = |it| responses.get(&it).is_some_and(|it| it.testimony != Testimony::None);
-        if !self.is_reduced(newest, cx)
+        if !is_reduced(newest, cx.replicas(self.group))
             || !self.may_have_twin(probation, cx)
             || !self.may_follow_a_drop(probation, cx)
             || !newest.has_voter(cx.id())
@@ -223,6 +246,8 @@ impl RaftGroup {
         let may_have_voted = |node: &NodeId| {
             round.responses.get(node).is_none_or(|it| {
                 it.membership.has_voter(*node)
+                    // A newcomer has no entry until it is a learner.
+                    || (it.last_log_id > LogId::default() && !newest.learners.contains(node))
                     || (it.logged_voters.contains(node) && it.last_log_id.index < applied)
             })
         };
@@ -253,7 +278,7 @@ impl RaftGroup {
             && cx.replicas(self.group).len() % 2 == 1
             && !cx.state.map.trusts_disks
             && (self.dead_voter(cx).is_some()
-                || (self.is_reduced(self.membership(), cx)
+                || (is_reduced(self.membership(), cx.replicas(self.group))
                     && self.recovery.stops.dropped.is_some())
                 || self.is_replacing_the_dead(cx))
     }
@@ -290,22 +315,22 @@ impl RaftGroup {
             && self.raft.raft_log.committed > self.recovery.stops.proven_at
     }
 
-    /// Whether the membership has, or is changing to, an even number of voters where the map wants an odd
-    /// one. Any two of its quorums share two voters, so one forgotten vote elects no second leader.
-    fn is_reduced(&self, membership: &Membership, cx: &Context) -> bool {
-        membership.voters.len().is_multiple_of(2) && cx.replicas(self.group).len() % 2 == 1
-    }
-
     /// Whether our membership is reduced by a drop, and neither it nor our log names another voter. The
     /// dropped one must be no learner, so that its own log still shows that it was a voter.
     fn is_reduced_for_good(&self, cx: &Context) -> bool {
         let membership = self.membership();
         let is_left_out = |it| cx.is_holder(it, self.group) && !membership.learners.contains(&it);
-        self.is_reduced(membership, cx)
+        is_reduced(membership, cx.replicas(self.group))
             && self.recovery.stops.dropped.is_some_and(|it| is_left_out(it.node))
             && membership.outgoing.is_empty()
             && self.logged_voters().iter().all(|it| membership.voters.contains(it))
     }
+}
+
+/// Whether the membership has, or is changing to, an even number of voters where the map wants an odd
+/// one. Any two of its quorums share two voters, so one forgotten vote elects no second leader.
+fn is_reduced(membership: &Membership, replicas: &[NodeId]) -> bool {
+    membership.voters.len().is_multiple_of(2) && replicas.len() % 2 == 1
 }
 
 /// Whether the voters that fail the test are no quorum.

@@ -73,7 +73,7 @@ impl Recovery {
             is_restored: group != GroupId::Control && log.is_restored(),
             rebuild: None,
             salvage: Salvage::default(),
-            stops: PlannedStops::default(),
+            stops: PlannedStops::new(log, placement),
         }
     }
 
