@@ -233,7 +233,10 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                 )
                 .await;
             }
-            RequestBody::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
+            RequestBody::Fetch(it) => {
+                let may_deal = self.unknown_offset.leaves_dead_follower();
+                self.session.fetch(broker, head, it, may_deal, claim).await
+            }
             RequestBody::ListOffsets(it) => {
                 EncodedResponse::new(head, &broker.list_offsets(it).await)
             }

@@ -77,12 +77,13 @@ impl<H: BrokerBackend> Default for FetchSession<H> {
 
 impl<H: BrokerBackend> FetchSession<H> {
     /// Serves one Fetch request. `claim` covers the request's memory, and is released before the
-    /// wait.
+    /// wait. `may_deal` says whether this client may be sent to a follower that it has not asked for.
     pub async fn fetch(
         &mut self,
         broker: &Broker<H>,
         head: &RequestHead,
         request: FetchRequest,
+        may_deal: bool,
         claim: MemoryClaim,
     ) -> Result<EncodedResponse, CloseReason> {
         let is_full = matches!(request.session_epoch, OPENS_SESSION | WANTS_NO_SESSION);
@@ -113,7 +114,8 @@ impl<H: BrokerBackend> FetchSession<H> {
             OPENS_SESSION => Some((rand::random_range(1..=i32::MAX), 1)),
             epoch => Some((request.session_id, epoch.checked_add(1).unwrap_or(1))),
         };
-        let params = FetchParams::of(request, head.version);
+        let params =
+            FetchParams::of(request, may_deal && head.version >= PREFERRED_REPLICA_VERSION);
         drop(claim);
         let mut permits = Vec::new();
         let bytes =
@@ -185,14 +187,14 @@ impl<H: BrokerBackend> FetchSession<H> {
 }
 
 impl FetchParams {
-    fn of(request: FetchRequest, version: i16) -> Self {
+    fn of(request: FetchRequest, may_deal: bool) -> Self {
         let rack = request.rack_id.as_str();
         Self {
             deadline: Instant::now() + millis(request.max_wait_ms).min(limits::TIMEOUT),
             min_bytes: request.min_bytes.max(0) as usize,
             max_bytes: request.max_bytes.max(0) as usize,
             rack: (1..=RACK_BYTES_MAX).contains(&rack.len()).then(|| rack.into()),
-            may_deal: rack.is_empty() && version >= PREFERRED_REPLICA_VERSION,
+            may_deal: may_deal && rack.is_empty(),
         }
     }
 }

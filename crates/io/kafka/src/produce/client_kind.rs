@@ -20,6 +20,8 @@ const KAFKAJS_TIMEOUT_MS: i32 = 30_000;
 pub enum Software {
     Unnamed,
     Java,
+    /// Or one of Confluent's clients, which are built on it.
+    Librdkafka,
     Sarama,
     Other,
 }
@@ -42,7 +44,7 @@ impl Software {
             _ if head.version > LAST_OLD_VERSION || !first.has_leader_epoch_0 => {
                 ClientKind::Repeating
             }
-            Self::Java | Self::Other => ClientKind::Repeating,
+            Self::Java | Self::Librdkafka | Self::Other => ClientKind::Repeating,
             Self::Unnamed if is_like_kafkajs => ClientKind::KafkaJs,
             Self::Unnamed | Self::Sarama => ClientKind::OldSarama,
         }

@@ -81,8 +81,17 @@ impl UnknownOffset {
             "kgo" => Self { base: -1, software: Software::Other },
             "sarama" => Self { software: Software::Sarama, ..Self::default() },
             "" => Self::default(),
+            name if name == "librdkafka" || name.starts_with("confluent-kafka-") => {
+                Self { software: Software::Librdkafka, ..Self::default() }
+            }
             _ => Self { software: Software::Other, ..Self::default() },
         }
+    }
+
+    /// Whether the client is known to return to the leader when its preferred read replica dies.
+    /// franz-go and KafkaJS go on dialling that replica for minutes.
+    pub(crate) fn leaves_dead_follower(self) -> bool {
+        matches!(self.software, Software::Java | Software::Librdkafka)
     }
 }
 

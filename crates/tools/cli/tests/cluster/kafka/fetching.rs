@@ -5,7 +5,9 @@ use std::time::{Duration, SystemTime};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
+use kafka_protocol::messages::{
+    ApiVersionsRequest, FetchRequest, ListOffsetsRequest, MetadataRequest,
+};
 use kore_client::{Fetch, Page, Start};
 use kore_local::Options;
 use kore_model::{Batch, Event, NotAttempted, RaftGroupId, Retention, StreamPartition, Timestamp};
@@ -166,14 +168,19 @@ async fn a_client_is_sent_to_its_own_rack_and_away_from_a_node_that_is_cut_off()
 }
 
 /// Forty consumers read a partition whose events are large enough to make it busy at a few a second.
+/// Only the last ten are of kinds that would leave a follower which had died.
 #[tokio::test]
 async fn a_crowd_of_consumers_is_dealt_to_followers_where_each_goes_on_from_its_offset() {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
     let batch = Batch::new().append(STREAM, kore.event_on(0, "e".repeat(100_000)));
     let mut wires = Vec::new();
-    for _ in 0..40 {
-        wires.push(Wire::to(&kore, 0).await);
+    let staying = ["", "kgo", "sarama"].repeat(10);
+    for software in [&staying[..], &["apache-kafka-java", "librdkafka"].repeat(5)].concat() {
+        let mut wire = Wire::to(&kore, 0).await;
+        wire.call(3, &ApiVersionsRequest::default().with_client_software_name(text(software)))
+            .await;
+        wires.push(wire);
     }
     let (mut from, mut named) = (0, None);
     until("a consumer is sent to a follower", async || {
@@ -181,6 +188,7 @@ async fn a_crowd_of_consumers_is_dealt_to_followers_where_each_goes_on_from_its_
         let request = fetch(&[(0, from)]);
         let answers =
             futures::future::join_all(wires.iter_mut().map(|it| it.fetch(&request))).await;
+        assert!(answers[..staying.len()].iter().all(|it| it[0].preferred_read_replica.0 == -1));
         named = answers.iter().map(|it| it[0].preferred_read_replica.0).find(|&it| it > 0);
         from += i64::from(named.is_none());
         named.is_some()
