@@ -20,7 +20,7 @@ const PAGE_AGE_MAX: Duration = Duration::from_secs(2);
 /// A ring closes once no reader has asked it for this long. One that waits asks every 100 ms.
 const LINGER: Duration = Duration::from_millis(500);
 /// How long a reader waits for a ring that is behind it to catch up.
-const PATIENCE: Duration = Duration::from_millis(300);
+const AHEAD_WAIT: Duration = Duration::from_millis(300);
 /// A reader that gets fewer events than this in such a period leaves, since a follower hears of a quiet
 /// partition's commits late. An election takes less than the period.
 const BUSY_PERIOD: Duration = Duration::from_secs(1);
@@ -215,7 +215,7 @@ impl Rings {
             reader.ahead_since = None;
             return Some(ring);
         }
-        (now - *reader.ahead_since.get_or_insert(now) < PATIENCE).then_some(ring)
+        (now - *reader.ahead_since.get_or_insert(now) < AHEAD_WAIT).then_some(ring)
     }
 
     fn open(&mut self, reader: &RelayedReader, now: Instant) -> RingRead {
@@ -343,7 +343,7 @@ mod tests {
         assert_eq!(rings.feed_step(FIRST, NOW), FeedStep::Pause);
         assert_eq!(rings.read(&mut ahead, NOW), RingRead::Wait);
         assert_eq!(rings.feed_step(FIRST, NOW), FeedStep::Read(Offset(120)));
-        assert_eq!(rings.read(&mut ahead, NOW + PATIENCE), RingRead::Feed(SECOND));
+        assert_eq!(rings.read(&mut ahead, NOW + AHEAD_WAIT), RingRead::Feed(SECOND));
     }
 
     #[test]

@@ -86,8 +86,8 @@ pub struct ReaderStats {
     has_replayed: bool,
     /// The time of the first record batch in the reader's last page.
     last_page_time: Option<Timestamp>,
-    /// At a follower, when the current [`GROUND_PERIOD`] began, and how far behind the reader then was.
-    earlier_lag: Option<(Timestamp, Duration)>,
+    /// When the current [`GROUND_PERIOD`] began, and how far behind the reader then was, in time and events.
+    earlier_lag: Option<(Timestamp, Duration, u64)>,
 }
 
 /// A partition's bytes and events for each second of their own times. What a reader is sent in a second
@@ -193,25 +193,27 @@ impl ReaderStats {
         };
         self.quiet_reviews = if events_sent < QUIET_EVENTS { self.quiet_reviews + 1 } else { 0 };
         // A long pause between pushes can leave one review without any, however busy the partition.
-        let patience = if self.is_hot() { ELECTION_REVIEWS } else { usize::from(events_sent == 0) };
-        let is_quiet = self.quiet_reviews > patience || self.cool_reviews >= Some(COOL_REVIEWS);
+        let quiet_max =
+            if self.is_hot() { ELECTION_REVIEWS } else { usize::from(events_sent == 0) };
+        let is_quiet = self.quiet_reviews > quiet_max || self.cool_reviews >= Some(COOL_REVIEWS);
         let lag_max = if self.is_hot() { HOT_FOLLOWER_LAG_MAX } else { FOLLOWER_LAG_MAX };
         let is_late = self.last_page_time.is_some_and(|time| time + lag_max < now);
-        (self.is_losing_ground(now) && !is_link_full)
+        (self.is_hot() && self.is_losing_ground(now) && !is_link_full)
             || self.events_left == Some(0) && (self.has_replayed || is_quiet || is_late)
     }
 
-    fn is_losing_ground(&mut self, now: Timestamp) -> bool {
-        // A replay of a quiet partition is sent many events too, but their times say nothing of its pace.
-        let is_live = self.is_hot() && !self.has_replayed;
-        let Some(time) = self.last_page_time.filter(|_| is_live) else { return false };
+    /// Whether the reader is falling further behind. A relay asks this at each review.
+    pub fn is_losing_ground(&mut self, now: Timestamp) -> bool {
+        let Some((time, events)) = self.last_page_time.zip(self.events_left) else { return false };
         let lag = now - time;
-        let (began, earlier) = *self.earlier_lag.get_or_insert((now, lag));
+        let (began, earlier, events_before) = *self.earlier_lag.get_or_insert((now, lag, events));
         if now - began < GROUND_PERIOD {
             return false;
         }
-        self.earlier_lag = Some((now, lag));
-        lag > GROUND_PERIOD.max(earlier + LOST_GROUND)
+        self.earlier_lag = Some((now, lag, events));
+        // A replay is slower than its events' times if those were dense, though it gains on the end.
+        let is_gaining = self.has_replayed && events <= events_before;
+        !is_gaining && lag > GROUND_PERIOD.max(earlier + LOST_GROUND)
     }
 
     /// Whether a reader at a follower returns to be redirected afresh, given a new random number at
@@ -310,6 +312,22 @@ mod tests {
                 send(&mut at_follower, 5000, 50_000);
                 at_follower.last_page_time = Some(Timestamp(review * millis));
                 at_follower.should_return(Timestamp(2000 + review * 100), false)
+            });
+            assert_eq!(has_left, leaves);
+        }
+    }
+
+    #[test]
+    fn a_reader_that_is_far_behind_leaves_a_follower_only_if_the_end_runs_away_from_it() {
+        for (gained, leaves) in [(-1000, true), (0, false), (1000, false)] {
+            let mut at_follower = ReaderStats::default();
+            let has_left = (0..30).any(|review| {
+                send(
+                    &mut at_follower,
+                    5000,
+                    (2 * REPLAY_EVENTS).wrapping_add_signed(-gained * review),
+                );
+                at_follower.should_return(Timestamp(9000 + review as u64 * 100), false)
             });
             assert_eq!(has_left, leaves);
         }

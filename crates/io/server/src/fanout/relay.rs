@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Fanout;
 use super::cursor::ReadCursor;
-use super::follower_reads::is_due_to_rebalance;
+use super::follower_reads::{ReaderStats, is_due_to_rebalance};
 use super::subscription::{PUSH_BYTES, find_stream};
 use crate::os::clock;
 use crate::security::Principal;
@@ -56,6 +56,7 @@ struct RelayedPartition {
     cursor: ReadCursor,
     reader: RelayedReader,
     leader: NodeId,
+    stats: ReaderStats,
 }
 
 impl RelayRings {
@@ -96,7 +97,8 @@ impl RelaySubscription {
                 () = sleep_until(self.next_review) => {}
                 Some((cursor, admission)) = self.arriving.next() => match admission {
                     Some((reader, leader)) => {
-                        self.partitions.push(RelayedPartition { cursor, reader, leader });
+                        let stats = ReaderStats::default();
+                        self.partitions.push(RelayedPartition { cursor, reader, leader, stats });
                     }
                     None => push.stops.push(back_to_leader(&cursor)),
                 },
@@ -119,13 +121,15 @@ impl RelaySubscription {
             self.next_review = Instant::now() + KEEP_ALIVE;
         }
         let has_site_stopped = view.check_site().is_err();
-        let leaves = |RelayedPartition { cursor, .. }: &mut RelayedPartition| {
+        let leaves = |RelayedPartition { cursor, stats, .. }: &mut RelayedPartition| {
             let is_dropped =
                 || find_stream(&view.borrow_map(), &cursor.name, Some(cursor.stream)).is_err();
             has_site_stopped
                 || is_due
                     && (is_dropped()
                         || is_due_to_rebalance(rand::random())
+                        || (stats.is_losing_ground(view.now())
+                            && !fanout.node.bulk.links().own.is_full)
                         || fanout.gives_up_reader(&fanout.node.bulk.links()))
         };
         stops.extend(self.partitions.extract_if(.., leaves).map(|it| back_to_leader(&it.cursor)));
@@ -135,13 +139,14 @@ impl RelaySubscription {
     fn read(&mut self, push: &mut Push) {
         let fanout = &self.fanout;
         let mut bytes_left = PUSH_BYTES.min(fanout.node.bulk.share());
-        self.partitions.retain_mut(|RelayedPartition { cursor, reader, leader }| {
+        self.partitions.retain_mut(|RelayedPartition { cursor, reader, leader, stats }| {
             while bytes_left > 0 {
                 let read = fanout.rings.state.lock().read(reader, clock::instant());
                 match read {
                     RingRead::Page(from, page) => {
                         let page = to_page(cursor.partition, from, page);
                         bytes_left = bytes_left.saturating_sub(page.batches.len());
+                        stats.record_page(&page);
                         push.pages.push(page);
                     }
                     RingRead::Wait => break,
