@@ -199,3 +199,50 @@ impl Route {
         (Some(node), self.detour.filter(|&detour| detour != node))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WorkerId;
+    use crate::fixture::{NOW, worker_state};
+
+    const OURS: RaftGroupId = RaftGroupId(1);
+    const THEIRS: RaftGroupId = RaftGroupId(0);
+
+    /// Has the group's first replica lead it and be heard, and returns all three.
+    fn hear_leader(cx: &mut Context) -> [NodeId; 3] {
+        let replicas: [_; 3] = cx.replicas(THEIRS.into()).try_into().unwrap();
+        let route = Route { heard: Some(NOW.instant), ..Route::new(replicas[0], NOW.instant) };
+        cx.state.routes.set(THEIRS, route);
+        replicas
+    }
+
+    fn send_after(silence: Duration, is_resend: bool, cx: &mut Context) -> NodeId {
+        cx.now.instant = NOW.instant + silence;
+        choose_path(OURS, THEIRS, is_resend, cx).0.unwrap()
+    }
+
+    #[test]
+    fn a_resend_passes_over_a_follower_that_is_down() {
+        let state = &mut worker_state(WorkerId(1));
+        let cx = &mut Context { now: NOW, state, effects: &mut Vec::new() };
+        let [_, dead, other] = hear_leader(cx);
+        cx.state.health.silent_peers = [dead].into();
+        assert_eq!(send_after(GUESS_LIFETIME_MIN, true, cx), other);
+    }
+
+    #[test]
+    fn only_resends_leave_a_stalled_leader_until_it_is_down_or_long_silent() {
+        for (is_down, silence) in [(true, GUESS_LIFETIME_MIN), (false, LEADER_SILENCE_MAX)] {
+            let state = &mut worker_state(WorkerId(1));
+            let cx = &mut Context { now: NOW, state, effects: &mut Vec::new() };
+            let [leader, follower, _] = hear_leader(cx);
+            assert_eq!(send_after(GUESS_LIFETIME_MIN, true, cx), follower);
+            assert_eq!(send_after(GUESS_LIFETIME_MIN, false, cx), leader);
+            if is_down {
+                cx.state.routes.note_down(leader, cx.now.instant);
+            }
+            assert_eq!(send_after(silence, false, cx), follower);
+        }
+    }
+}
