@@ -66,7 +66,7 @@ On three local nodes of an overloaded machine, with a development build and no N
 The first model loses a write with five voters and three guarantors, or without the joint step. The second does with any of seven parts left out, and after 12 million states if a guarantor tells every process.
 It lets both disks be old at once. It leaves out a round that hears Z while both are, which loses writes under the old rule too. Only Y has two machines, and it has no moves, `trust-disk`, `replace` or `recover`.
 
-`cargo xtask sim --reboots` has those. Each of the mutants in `xtask/mutants/reboots.toml` fails its scripted test.
+`cargo xtask sim --reboots` has those. Each of its mutants fails its scripted test.
 
 ## What it costs
 
