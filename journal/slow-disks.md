@@ -44,6 +44,14 @@ These needed no change:
   That run had 69 new terms in 48 groups. The map had moved 66 leaders, so such a count is no storm of elections.
 - **All three disks stall for 1 s.** At three quarters of the capacity nothing failed, and the p99 was usual 3 s after the stall began. At the capacity, the gate refused about one second's updates, and the queues were empty 0.7 s after the stall's end.
 
+## What a second reader tried
+
+- **Power cuts while a leader is ahead of its disk.** In 24 simulated runs its sync hung for 0.5 to 2.1 s under load. Then it lost power alone, with one follower, or with both. The oracle found nothing.
+- **The test of a slow quorum waits 3 s twice.** With syncs of 180 ms the backlog was level for 30 s, and the last batch ended 1.25 to 1.75 s after the load. So the wait at the end hides no queue.
+  The wait at the start passes over a real cost, the first under [what is left](#what-is-left): with two slow disks, 106 of 750 batches were refused between 0.5 and 2 s, and none later.
+  The test now checks that these are refusals. It also shows that the share returns, as the deleted test of the gate's excuse did.
+- **The fault scenario `overload` still provokes refusals.** One run with seed 3 had 15,283 answers of "too busy", and no violation.
+
 ## Options that were not built
 
 | option | |
