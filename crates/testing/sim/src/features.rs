@@ -31,6 +31,9 @@ pub struct Features {
     /// Add readers that leaders send to relays
     #[arg(long)]
     pub relays: bool,
+    /// Have all nodes prepare for a quick start again and again, and usually restart together
+    #[arg(long)]
+    pub upgrades: bool,
     /// Have fewer faults, and end every run with `trust-disk` or `recover`
     #[arg(long, conflicts_with = "timers")]
     pub recovery: bool,
@@ -57,6 +60,7 @@ impl Features {
             recovery,
             memory: draw() && recovery,
             relays: draw(),
+            upgrades: draw(),
         }
     }
 }

@@ -189,6 +189,9 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
     let mut traffic =
         Traffic::new(rng.fork(), shape.settings.id_window).with_bundles(features.bundles);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
+    if features.upgrades {
+        nemesis.add_upgrades();
+    }
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
     let mut consumers = group_rng.percent(GROUPS_PERCENT).then(|| Consumers::new(group_rng));
     let writer = features

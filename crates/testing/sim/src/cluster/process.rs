@@ -128,10 +128,12 @@ impl Cluster {
         }
     }
 
-    /// As an upgrade does before the switch.
-    pub fn prepare_quick_start(&mut self, host: HostId) {
-        let workers = self.running(host).workers();
-        workers.for_each(|worker| self.post(host, worker, Input::RestartsSoon(true)));
+    /// Begins or ends what an upgrade does before the switch.
+    pub fn prepare_quick_start(&mut self, host: HostId, is_on: bool) {
+        if let HostState::Running(process) = &self[host].state {
+            let workers = process.workers();
+            workers.for_each(|worker| self.post(host, worker, Input::RestartsSoon(is_on)));
+        }
     }
 
     /// As `SIGTERM` does, but it is for the caller to end the process.

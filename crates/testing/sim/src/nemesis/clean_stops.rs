@@ -34,6 +34,27 @@ impl Nemesis {
         self.undo(after, move |cluster| how(cluster, host));
     }
 
+    /// Makes about a quarter of the faults upgrades.
+    pub fn add_upgrades(&mut self) {
+        self.mix.extend(vec![Fault::Upgrade; self.mix.len().div_ceil(3)]);
+    }
+
+    /// All hosts prepare for a quick start. They then restart together, unless the preparation lapses.
+    pub(super) fn upgrade(&mut self, cluster: &mut Cluster, span: Duration) {
+        let lapses = self.rng.percent(30);
+        for host in cluster.hosts() {
+            cluster.prepare_quick_start(host, true);
+            let after = span + self.rng.micros(10..20_000);
+            self.then(after, move |nemesis, cluster| {
+                if lapses {
+                    cluster.prepare_quick_start(host, false);
+                } else {
+                    nemesis.stop_cleanly(cluster, host, STOPPING);
+                }
+            });
+        }
+    }
+
     /// One host dies, and the others are then stopped. They come back before it does.
     pub(super) fn stop_all_cleanly(&mut self, cluster: &mut Cluster, dead: HostId, span: Duration) {
         self.stop(cluster, dead, Cluster::cut_power, span + Duration::from_secs(4));

@@ -75,6 +75,7 @@ pub enum Fault {
     MoveToFounder,
     PauseMachine,
     PauseManyMachines,
+    Upgrade,
 }
 
 const FAULTS: [Fault; 26] = {
@@ -406,6 +407,7 @@ impl Nemesis {
             | Fault::PlannedStop => self.churn(fault, victim, cluster, span),
             Fault::CleanStop => self.stop_cleanly(cluster, victim, span),
             Fault::CleanStopMany => self.stop_all_cleanly(cluster, victim, span),
+            Fault::Upgrade => self.upgrade(cluster, span),
             Fault::CleanStopTrap => self.begin_clean_stop_trap(cluster),
             Fault::MisplacedTrust | Fault::LostMajority => {
                 unreachable!("it comes only after the history is judged")

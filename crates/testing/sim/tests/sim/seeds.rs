@@ -82,6 +82,12 @@ fn no_reader_of_a_relay_misses_repeats_or_reorders_an_event() {
 }
 
 #[test]
+fn a_fixed_set_passes_with_upgrades() {
+    let report = pass_with("--upgrades", Features { upgrades: true, ..Features::default() }, 40);
+    assert!(report.faults[&kore_sim::Fault::Upgrade] > report.runs, "{report:?}");
+}
+
+#[test]
 fn a_fixed_set_passes_with_bundles() {
     let report = pass_with("--bundles", Features { bundles: true, ..Features::default() }, 30);
     assert!(report.rare_paths["a replica stored a bundle"] > report.runs / 2);

@@ -53,7 +53,7 @@ fn nodes_that_restart_soon_shorten_their_logs_and_lose_nothing() -> Judgement {
     let hosts = [story.leader, story.b, story.c];
     write(&mut story, WRITES, [])?;
     let usual = write(&mut story, WRITES, hosts)?;
-    hosts.into_iter().for_each(|host| story.world.cluster.prepare_quick_start(host));
+    hosts.into_iter().for_each(|host| story.world.cluster.prepare_quick_start(host, true));
     write(&mut story, WRITES / 4, [])?;
     let short = write(&mut story, WRITES, hosts)?;
     assert!(short.iter().zip(usual).all(|(&short, usual)| short < usual), "{short:?} {usual:?}");
@@ -99,7 +99,9 @@ fn nodes_that_restart_soon_keep_the_entries_that_an_absent_follower_lacks() -> J
     let mut story = story()?;
     write(&mut story, WRITES, [])?;
     story.world.cluster.kill(story.b);
-    [story.leader, story.c].into_iter().for_each(|it| story.world.cluster.prepare_quick_start(it));
+    [story.leader, story.c]
+        .into_iter()
+        .for_each(|it| story.world.cluster.prepare_quick_start(it, true));
     write(&mut story, WRITES, [])?;
     assert!(b_catches_up_from_the_log(&mut story)?);
     story.world.recover_and_judge()
