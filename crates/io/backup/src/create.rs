@@ -18,6 +18,7 @@ use kore_model::{EventLogId, Name, Offset, RaftGroupId};
 
 use crate::copy::{Copier, StateCopy};
 use crate::cut::Cut;
+use crate::manifest::check_cluster_version;
 use crate::manifest::{FileBackup, GroupBackup, StreamBackup};
 use crate::protocol::{HoldEvents, OBJECT_BYTES_MAX};
 use crate::session::{STEP_TIMEOUT, Session};
@@ -92,6 +93,7 @@ pub(crate) async fn create_in(
         }
         repository.check_listing(base).await?;
     }
+    check_cluster_version(&session.map())?;
     repository.begin(&options.name).await?;
     // Another backup that cannot be read must not fail this one.
     let follows = repository.newest_of_other_kind(options.log_start.is_some()).await;
@@ -111,6 +113,7 @@ pub(crate) async fn create_in(
     };
     session.tell_holders(HoldEvents::Release(cut.id)).await;
     let groups = groups?;
+    check_cluster_version(&cut.map)?;
     let manifest = Manifest {
         name: options.name.clone(),
         cluster,

@@ -17,6 +17,8 @@ pub enum Error {
     UnknownFormat { backup: String, found: u32, known: u32 },
     #[error("backup {backup} is of cluster version {version}, so only a newer release can read it")]
     TooNew { backup: String, version: u32 },
+    #[error("the cluster has cluster version {0}, so only a newer release can back it up")]
+    ClusterTooNew(u32),
     #[error("backup {0} is of another cluster, so it cannot be the base of an incremental backup")]
     OtherCluster(String),
     #[error(

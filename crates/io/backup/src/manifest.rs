@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use kore_control::{ClusterId, ClusterSettings, ClusterVersion, NodeKeys, Users};
+use kore_control::{ClusterId, ClusterMap, ClusterSettings, ClusterVersion, NodeKeys, Users};
 use kore_model::{
     Catalog, EventLogId, Layout, LogEnd, Name, NodeId, Offset, PartitionId, RaftGroupId, StreamId,
     TimeOrigin, Timestamp,
@@ -221,6 +221,14 @@ pub(crate) fn unseal<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T,
 pub(crate) fn check_version(name: &str, version: ClusterVersion) -> Result<(), Error> {
     match version > ClusterVersion::latest() {
         true => Err(Error::TooNew { backup: name.into(), version: version.0 }),
+        false => Ok(()),
+    }
+}
+
+/// A backup has the map as this program has decoded it, which would lack a later release's fields.
+pub(crate) fn check_cluster_version(map: &ClusterMap) -> Result<(), Error> {
+    match map.cluster_version > ClusterVersion::latest() {
+        true => Err(Error::ClusterTooNew(map.cluster_version.0)),
         false => Ok(()),
     }
 }

@@ -24,6 +24,7 @@ use super::point::{LogStart, Point, ROOT};
 use super::ship::Shipper;
 use crate::create::create_in;
 use crate::dates::CutDates;
+use crate::manifest::check_cluster_version;
 use crate::session::{RETRY_PAUSE, Session};
 use crate::{Error, Manifest, Options, Progress, Repository, Source};
 
@@ -58,8 +59,9 @@ struct Follower<'a, S> {
     based: Cell<Option<(SeriesId, Timestamp, Instant)>>,
 }
 
-/// Backs the cluster up until it refuses, or another follower starts. It fails at once if the store does,
-/// and later outlasts any outage. `options` are those of each base, but for its name.
+/// Backs the cluster up until it refuses, is upgraded past this release, or another follower starts. It fails
+/// at once if the store does, and later outlasts any outage.
+/// `options` are those of each base, but for its name.
 pub async fn follow(
     source: &impl Source,
     map: Arc<ClusterMap>,
@@ -67,6 +69,7 @@ pub async fn follow(
     options: &Options,
     schedule: Schedule,
 ) -> Result<Infallible, Error> {
+    check_cluster_version(&map)?;
     repository.require_marker().await?;
     // We must not take over another cluster's location. The last follower may store more until we have.
     newest_stored(source, &map, repository).await?;
@@ -213,7 +216,7 @@ impl<S: Source> Follower<'_, S> {
     }
 
     fn tolerate(&self, error: Error) -> Result<(), Error> {
-        if matches!(error, Error::Refused(_) | Error::TakenOver) {
+        if matches!(error, Error::Refused(_) | Error::TakenOver | Error::ClusterTooNew(_)) {
             return Err(error);
         }
         self.session.source.report(Progress::Retrying { why: &error.to_string() });

@@ -20,6 +20,7 @@ use object_store::path::Path;
 use super::follow::Claim;
 use super::point::{GroupLog, Metadata, Point, Slice, point_path};
 use crate::cut::{COMMIT_TIMEOUT, has_changed_any};
+use crate::manifest::check_cluster_version;
 use crate::protocol::HoldEvents;
 use crate::session::{READ_TIMEOUT, STEP_TIMEOUT, Session};
 use crate::{Error, Progress, Repository, Source};
@@ -108,6 +109,7 @@ impl<'a, S: Source> Shipper<'a, S> {
         let (taken, ends) = self.cut(mark).await?;
         let holders = self.await_commit(mark).await?;
         let map = session.latest_map().await?;
+        check_cluster_version(&map)?;
         if has_changed_any(&before, &map) {
             return Err(failed(
                 "a table or stream was created, altered or dropped at the same time",
