@@ -105,8 +105,9 @@ impl Renewer {
         Ok(ours)
     }
 
-    /// Renews the lease of each node in the first site's map. It fails if none answers.
-    pub async fn renew(&self, source: &impl Source, map: &ClusterMap) -> Result<(), SourceError> {
+    /// Renews the lease of each node in the first site's map. Returns whether all have answered, and fails
+    /// if none has.
+    pub async fn renew(&self, source: &impl Source, map: &ClusterMap) -> Result<bool, SourceError> {
         let renew = async |(node, _)| {
             let ask = |request| source.ask(map, node, request, self.timeout.get());
             let NodeResponse::Ticket(ticket) = ask(NodeRequest::Ticket).await? else {
@@ -117,8 +118,10 @@ impl Renewer {
             join_all(grants.into_iter().map(|it| ask(NodeRequest::GrantLease(ticket, it)))).await;
             Ok(())
         };
-        let results = join_all(map.nodes().map(renew)).await.into_iter();
+        let results = join_all(map.nodes().map(renew)).await;
+        let have_all = results.iter().all(Result::is_ok);
         let is_refusal = |it: &Result<_, _>| matches!(it, Err(SourceError::Refused(_)));
-        results.max_by_key(|it| (it.is_ok(), is_refusal(it))).unwrap_or(Ok(()))
+        let best = results.into_iter().max_by_key(|it| (it.is_ok(), is_refusal(it)));
+        best.unwrap_or(Ok(())).map(|()| have_all)
     }
 }

@@ -13,6 +13,9 @@ use crate::output::note;
 
 /// How often the first site is asked for its nodes.
 const MAP_PERIOD: Duration = Duration::from_secs(10);
+/// A node that does not answer may be restarting, as all do in an upgrade. It then serves nothing until
+/// it has a lease again.
+const RETRY_PERIOD: Duration = Duration::from_millis(200);
 
 pub struct Renewals<'a> {
     pub renewer: Renewer,
@@ -65,16 +68,18 @@ impl Renewals<'_> {
             loop {
                 let result = self.renewer.renew(&source, &client.map()).await;
                 is_cut_off.set(result.is_err());
+                let is_missed = matches!(result, Ok(false) | Err(SourceError::Unreachable));
                 match result {
-                    Ok(()) if self.renewer.is_renewing() => {
+                    Ok(_) if self.renewer.is_renewing() => {
                         self.metrics.note_renewal();
                         self.say("This machine renews the first site's lease.".into());
                     }
-                    Ok(()) => {}
+                    Ok(_) => {}
                     Err(SourceError::Refused(why)) => self.warn(&why),
                     Err(SourceError::Unreachable) => self.warn("no node of the first site answers"),
                 }
-                sleep(self.lease.get().period()).await;
+                let period = self.lease.get().period();
+                sleep(if is_missed { period.min(RETRY_PERIOD) } else { period }).await;
             }
         };
         let has_moved = async {
