@@ -50,6 +50,20 @@ elections 0.3. The last second passes after the nodes are ready: clients back of
 While the nodes start, 2,500 clients dial each of them every 0.1 to 0.2 s. That may be why shards load at half their rate in the switch. So a node that has just raised its
 version now keeps clients' connections waiting for up to 2 s, and serves them as soon as it can. That came after these runs, and its gain is not measured.
 
+## A second reading
+
+- **A node that had switched still waited for its peers' old release,** as one does that restarts early. With one node frozen in the switch, that took the handshake's 3 s more, and calls
+  from Python and TypeScript failed. A silent seed would do the same in every upgrade. A peer that missed the order left no majority. The order now passes through `exec`, in the environment, and
+  such a node asks nobody.
+- **`--check` passed configurations that a start refuses:** an open port without certificates, an address that cannot be bound or advertised, or another data directory. An edit since the last
+  start would have stopped every node. The check now makes those tests. A port that another program holds still passes.
+- **The old `backup follow` went on after the switch,** and labelled its points with the new version. It stores the map as it has decoded it, so it would have dropped a later release's fields. It now ends with an
+  error, and so does `backup create`.
+- **A restarted node has no site lease,** and the renewals came every 2 s. In one small run each, the slowest update took 1.7 s with a standby and 1.0 s without. A standby now tries again after 0.2 s while a node does not answer.
+- The Go, Java, TypeScript and both Python libraries ran the main job through a switch, and no call failed. `cargo xtask sim --upgrades` puts the preparation and a common restart in random seeds.
+- The new reader of checkpoints was only argued through: every frame that it loads is verified, the chosen files are a chain from their start, and any failure repeats the old search.
+- A file that is replaced between the order and the `exec` is run unchecked. That is a moment in a switch, and a few seconds in a restart in turn. A supervisor would run it too.
+
 ## Not built
 
 - Loading beside the old process would take the 0.9 s out of the pause, for twice the memory. It is the only step that would keep the pause from growing with the rows.

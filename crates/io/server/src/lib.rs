@@ -52,12 +52,13 @@ pub use cluster::node_info::Awaited;
 use error::halt;
 pub use error::{Error, IdentityMismatch};
 pub use metrics::exposition;
-pub use shared::upgrade::Release;
+pub use shared::upgrade::{CheckReport, Release};
+pub use startup::check::check;
 pub use startup::flags::{LogFormat, ServeArgs};
 pub use startup::orders::{
     Membership, OrderError, awaited_at, init_cluster, replace_member, version_at,
 };
-pub use startup::{check, run};
+pub use startup::run;
 
 /// The formats that the server itself decodes, exported for tests and for `kore restore`.
 pub mod formats {

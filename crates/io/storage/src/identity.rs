@@ -54,6 +54,11 @@ pub fn is_secured(disk: &dyn Disk) -> Result<bool> {
     has_mark(disk, SECURED_MARK)
 }
 
+/// Like [`is_secured`], for a directory that a running node may have locked.
+pub fn peek_secured(directory: &Path) -> bool {
+    directory.join(SECURED_MARK).exists()
+}
+
 fn has_mark(disk: &dyn Disk, path: &str) -> Result<bool> {
     Ok(disk.list(directory_of(path))?.iter().any(|name| name == path))
 }

@@ -12,8 +12,8 @@ use crate::kernel;
 /// it logs.
 pub fn run(args: ServeArgs) -> Result<(), Failure> {
     if args.check {
-        let release = kore_server::check(args).map_err(|it| Failure::new(Kind::Failed, it))?;
-        return Ok(writeln!(stdout(), "{}", serde_json::json!(release))?);
+        let report = kore_server::check(args).map_err(|it| Failure::new(Kind::Failed, it))?;
+        return Ok(writeln!(stdout(), "{}", serde_json::json!(report))?);
     }
     let asked = std::env::var("KORE_LOG").ok().filter(|it| EnvFilter::try_new(it).is_ok());
     // `h2` warns of each odd frame, and anybody who can reach the port can send those.

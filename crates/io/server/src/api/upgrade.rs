@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_control::ClusterVersion;
+use kore_control::{ClusterVersion, DiskId};
 use kore_wire::pb::upgrade_status::OtherProgram;
 use kore_wire::pb::{self, UpgradeStep};
 use tokio::time::timeout;
@@ -19,7 +19,8 @@ const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Api {
     pub(super) async fn inspect_program(&self) -> pb::UpgradeStatus {
-        let other_program = match self.node.upgrade.inspect().await {
+        let disk = self.node.view.map().members.get(&self.node.id).map_or(DiskId(0), |it| it.disk);
+        let other_program = match self.node.upgrade.inspect(disk).await {
             Ok(release) => release.map(|it| OtherProgram::Installed(it.into())),
             Err(why) => Some(OtherProgram::Problem(why)),
         };
@@ -47,7 +48,7 @@ impl Api {
             UpgradeStep::Switch => {
                 // The node passes the order on by itself, so that the end of the command cannot
                 // leave the cluster half switched.
-                let node = node.clone();
+                let (node, switch) = (node.clone(), Switch::Together(release.cluster_version));
                 self.runtime.spawn(async move {
                     let map = node.view.map();
                     let hello = Hello::Switch(map.cluster, release);
@@ -57,7 +58,7 @@ impl Api {
                         drop(handshake::dial(&node.security, &address, &hello).await)
                     };
                     _ = timeout(RELAY_TIMEOUT, join_all(addresses.map(tell))).await;
-                    node.upgrade.order(Switch::Together);
+                    node.upgrade.order(switch);
                 });
             }
         }

@@ -1,13 +1,18 @@
 //! Starts the installed [`program`] in place, with the same process ID and arguments.
 
-use std::io;
 use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::OnceLock;
+use std::{env, io};
 
+use kore_control::ClusterVersion;
 use rustix::process::{Signal, parent_process_death_signal, set_parent_process_death_signal};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::program;
+
+/// The variable in which a program passes an order to switch on to the next. It may be a later release.
+const ORDERED_VERSION: &str = "KORE_SWITCHED_TO";
 
 /// What the first thread was started with. A new program inherits both from the calling thread.
 static INHERITED: OnceLock<(CpuSet, Option<Signal>)> = OnceLock::new();
@@ -22,8 +27,22 @@ pub fn prepare() {
 
 /// Returns only if it has failed. To the disk and to peers, it is a crash and a start.
 pub fn in_place() -> io::Result<()> {
+    exec(&mut program::command())
+}
+
+/// The same, after an order that all nodes switch to this cluster version.
+pub fn switch_to(version: ClusterVersion) -> io::Result<()> {
+    exec(program::command().env(ORDERED_VERSION, version.0.to_string()))
+}
+
+/// Whether this process has had the order to switch to this release's cluster version.
+pub fn has_switched_by_order() -> bool {
+    env::var(ORDERED_VERSION).is_ok_and(|it| it.parse() == Ok(ClusterVersion::latest().0))
+}
+
+fn exec(command: &mut Command) -> io::Result<()> {
     let (cores, signal) = INHERITED.get().ok_or(io::ErrorKind::Unsupported)?;
     sched_setaffinity(None, cores)?;
     set_parent_process_death_signal(*signal)?;
-    Err(program::command().exec())
+    Err(command.exec())
 }

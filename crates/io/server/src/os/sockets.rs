@@ -78,10 +78,15 @@ impl DescriptorLimit {
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+    bind(address)?.listen(ACCEPT_BACKLOG)
+}
+
+/// Until the socket listens, it keeps nobody else from the port.
+pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(ACCEPT_BACKLOG)
+    Ok(socket)
 }
 
 pub async fn accept_next(listener: &TcpListener) -> (TcpStream, SocketAddr) {

@@ -105,7 +105,7 @@ pub async fn serve(
                 peers.filter(|it| it.node.view.map().cluster == cluster)
             {
                 match node.upgrade.confirm(&release) {
-                    Ok(()) => node.upgrade.order(Switch::Together),
+                    Ok(()) => node.upgrade.order(Switch::Together(release.cluster_version)),
                     Err(why) => warn!("not switching with the other nodes: {why}"),
                 }
             }

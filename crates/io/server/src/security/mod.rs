@@ -129,6 +129,23 @@ impl Security {
         Ok(security)
     }
 
+    /// Fails where [`Self::start`] and the checks after it would, and changes nothing.
+    pub fn check(
+        settings: SecuritySettings<'_>,
+        ports: &[SocketAddr],
+        data_dir: &Path,
+        version: Option<ClusterVersion>,
+    ) -> Result<(), Error> {
+        if let Some(dir) = settings.certs {
+            NodeCertificates::load(dir)?;
+            read_root(dir)?;
+            return Ok(());
+        }
+        let off = Self { is_insecure: settings.insecure, ..Self::default() };
+        ports.iter().try_for_each(|&port| off.check_exposure(port))?;
+        off.check_open_data(identity::peek_secured(data_dir), settings.audit_dir, version)
+    }
+
     pub fn is_on(&self) -> bool {
         self.secured.is_some()
     }
@@ -175,8 +192,17 @@ impl Security {
                 marked => Ok(marked?),
             };
         }
+        self.check_open_data(identity::is_secured(disk)?, audit_dir, version)
+    }
+
+    fn check_open_data(
+        &self,
+        is_marked: bool,
+        audit_dir: &Path,
+        version: Option<ClusterVersion>,
+    ) -> Result<(), Error> {
         let is_unknown = version.is_some_and(|it| it < ClusterVersion::SECURED_MARK);
-        match identity::is_secured(disk)? || AuditLog::is_in(audit_dir) {
+        match is_marked || AuditLog::is_in(audit_dir) {
             true if !self.is_insecure => return Err(Error::SecuredData),
             true => warn!("the data of a secured cluster is served without security"),
             false if !self.is_insecure && is_unknown => return Err(Error::MaybeSecuredData),

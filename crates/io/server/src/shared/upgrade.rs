@@ -6,7 +6,7 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use kore_control::ClusterVersion;
+use kore_control::{ClusterVersion, DiskId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
@@ -17,6 +17,15 @@ use crate::os::program::{self, ProgramFile};
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What `kore serve --check` prints, as JSON. An earlier release reads it, so no field may go.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckReport {
+    #[serde(flatten)]
+    pub release: Release,
+    /// The ID in the data directory, if that has one.
+    pub disk: Option<String>,
+}
+
+/// A version of the program.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Release {
     /// Such as `0.3.0`.
@@ -29,8 +38,8 @@ pub struct Release {
 pub enum Switch {
     /// The other nodes serve on, so it first transfers its leaderships.
     InTurn,
-    /// All nodes stop.
-    Together,
+    /// All nodes stop, for a release with this cluster version.
+    Together(ClusterVersion),
 }
 
 /// A node's state in an upgrade.
@@ -51,15 +60,15 @@ impl Release {
 
 impl UpgradeState {
     /// Returns the installed release, or `None` if its file is the one that runs. It fails if the
-    /// node could not start with it.
-    pub async fn inspect(&self) -> Result<Option<Release>, String> {
+    /// node, which has this disk, could not start with it.
+    pub async fn inspect(&self, disk: DiskId) -> Result<Option<Release>, String> {
         let _turn = self.checking.lock().await;
         if self.ordered.initialized() {
             return Ok(self.inspected.lock().clone().map(|(_, release)| release));
         }
         let found = async {
             let file = ProgramFile::installed().map_err(|error| error.to_string())?;
-            Ok(if file.is_running() { None } else { Some((file, check().await?)) })
+            Ok(if file.is_running() { None } else { Some((file, check(disk).await?)) })
         };
         let found: Result<_, String> = found.await;
         *self.inspected.lock() = found.clone().ok().flatten();
@@ -94,7 +103,7 @@ impl UpgradeState {
     }
 }
 
-async fn check() -> Result<Release, String> {
+async fn check(disk: DiskId) -> Result<Release, String> {
     let mut command = tokio::process::Command::from(program::command());
     let output = command.arg("--check").stdin(Stdio::null()).kill_on_drop(true).output();
     let output = timeout(CHECK_TIMEOUT, output).await;
@@ -105,11 +114,14 @@ async fn check() -> Result<Release, String> {
         let said = said.split_once("error: ").map(|(_, why)| why.trim_end());
         return Err(said.map_or_else(|| format!("it ended with {}", output.status), String::from));
     }
-    let release: Release =
+    let CheckReport { release, disk: found_disk } =
         serde_json::from_slice(&output.stdout).map_err(|_| "it is no release of Kore")?;
     let (found, ours) = (release.cluster_version, ClusterVersion::latest());
     if found < ours {
         return Err(format!("it has cluster version {found}, and the data needs {ours}"));
+    }
+    if found_disk != Some(disk.to_string()) {
+        return Err("it would not find this node's data directory".into());
     }
     Ok(release)
 }

@@ -4,6 +4,7 @@
 //! clients. This layer builds the parts of all the others, and gives each what it needs.
 
 pub mod bootstrap;
+pub mod check;
 mod compaction_marks;
 pub mod flags;
 pub mod frozen_identity;
@@ -33,10 +34,10 @@ use kore_node::{DiskState, Incarnation, NodeConfig, Worker};
 use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, RealDisk, Wal, WalConfig, WalHealth,
 };
-use kore_tls::NodeCertificates;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
+use self::check::check_membership;
 use self::flags::{ServeArgs, ServerConfig};
 use self::identity::{ClusterMembership, Identity};
 use crate::Error;
@@ -57,7 +58,6 @@ use crate::shared::load::NodeLoad;
 use crate::shared::network_delay::NetworkDelay;
 use crate::shared::node::Node;
 use crate::shared::pacing;
-use crate::shared::upgrade::Release;
 use crate::tier::DiskPlace;
 
 /// The cache of recent Raft entries, for all shards together: about a second at full load. It is
@@ -128,27 +128,6 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     // end of our connections as a sign that it has.
     std::mem::forget((clients, kafka, http, peers));
     stopped
-}
-
-/// Makes those checks of a start that need no port and no lock, and changes nothing.
-pub fn check(args: ServeArgs) -> Result<Release, Error> {
-    let options = args.resolve()?;
-    if let Some(dir) = options.security().certs {
-        NodeCertificates::load(dir)?;
-    }
-    let saved = kore_storage::identity::peek(&options.data_dir)?;
-    let saved = saved.map(|bytes| Identity::decode(&bytes)).transpose()?;
-    saved.and_then(|it| it.membership).map_or(Ok(()), |it| check_membership(&it, &options))?;
-    Ok(Release::running())
-}
-
-fn check_membership(membership: &ClusterMembership, options: &ServerConfig) -> Result<(), Error> {
-    version::check(membership.min_version)?;
-    options.given_settings.check(&membership.map)?;
-    if membership.is_single_node && options.single_node == Some(false) {
-        return Err(Error::SingleNodeForGood);
-    }
-    Ok(())
 }
 
 /// Starts the node, and returns once it serves. It may wait for ever to join a cluster.

@@ -45,7 +45,8 @@ pub async fn on_signal(
         _ = signal.recv() => None,
         switch = node.upgrade.ordered() => Some(switch),
     };
-    if switch != Some(Switch::Together) {
+    let together = if let Some(Switch::Together(version)) = switch { Some(version) } else { None };
+    if together.is_none() {
         transfer_leaderships(&node).await;
     }
     node.inbox(WorkerId::SYSTEM).post([Input::Stop]);
@@ -60,7 +61,7 @@ pub async fn on_signal(
         return Ok(());
     }
     info!(path = %program::path().display(), "switching to the installed program");
-    restart::in_place().map_err(Error::Switch)
+    together.map_or_else(restart::in_place, restart::switch_to).map_err(Error::Switch)
 }
 
 async fn transfer_leaderships(node: &Node) {

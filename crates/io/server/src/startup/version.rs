@@ -4,6 +4,8 @@
 //! - The mark is synced before anything else is written, so no earlier release meets a newer record.
 //! - It is not made while a peer runs an earlier release. The two cannot talk, so an operator who
 //!   restarts one node at a time would be left with a node that can neither serve nor go back.
+//!   A node that has the order to switch asks nobody. A peer that has missed the order, or a silent
+//!   address, would hold up the whole cluster.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -17,6 +19,7 @@ use tracing::{info, warn};
 use super::identity::{ClusterMembership, Identity};
 use crate::Error;
 use crate::cluster::node_info::NodeInfo;
+use crate::os::restart;
 use crate::peer::handshake;
 use crate::security::Security;
 
@@ -44,7 +47,9 @@ pub async fn mark(
     }
     let members = membership.map.nodes().map(|(_, member)| &member.address);
     let peers: BTreeSet<_> = members.chain(&me.seeds).collect();
-    while let Some(address) = find_earlier_release(&peers, security).await {
+    while !restart::has_switched_by_order()
+        && let Some(address) = find_earlier_release(&peers, security).await
+    {
         let mut warned_at = Instant::now();
         while handshake::runs_earlier_release(security, address).await {
             if warned_at.elapsed() > POLL {

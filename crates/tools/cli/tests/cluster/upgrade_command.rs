@@ -172,6 +172,94 @@ async fn an_order_that_has_reached_one_node_switches_all() {
     assert_version_rose(&kore).await;
 }
 
+/// Waiting for the last would leave the cluster with no majority, until somebody ran the command.
+#[tokio::test]
+async fn nodes_that_have_the_order_do_not_wait_for_one_that_stays_behind() {
+    let kore = Kore::start_installed(Kore::options(3)).await;
+    let (map, next) = (kore.client.map(), kore.release(1));
+    kore.install_everywhere(&next);
+    kore.run("cluster upgrade --dry-run").text();
+    kore.install(2, Path::new(BINARY));
+    let cluster_version = ClusterVersion::latest().0 + 1;
+    let release = Some(Release { name: env!("CARGO_PKG_VERSION").into(), cluster_version });
+    let request = UpgradeRequest { step: UpgradeStep::Switch.into(), release };
+    let first = map.nodes().find(|(_, it)| it.address == kore.nodes.address(0)).unwrap().0;
+    _ = kore.client.upgrade_step(&map, first, request).await;
+    let marks = || count_in_logs(&kore, "marked the data directory");
+    until("two have marked their directories", async || marks() == [1, 1, 0]).await;
+    Load::with_timeout(&kore, TEST_TIMEOUT).await.advance().await;
+
+    kore.install(2, &next);
+    run(kore.command(UPGRADE)).await.text();
+    assert_runs(&kore, &next);
+}
+
+#[tokio::test]
+async fn the_command_finishes_once_a_node_that_was_frozen_in_the_switch_has_thawed() {
+    let mut kore = Kore::start_installed(Options { secure: true, ..Kore::options(3) }).await;
+    let (next, load) = (kore.release(1), Load::with_timeout(&kore, TEST_TIMEOUT).await);
+    kore.install_everywhere(&next);
+    let mut command = run_until(&kore, "switching").await;
+    kore.nodes.freeze(2);
+    until("two have switched", async || switches(&kore)[..2] == [1, 1]).await;
+    load.advance().await;
+    kore.nodes.thaw(2);
+    assert!(soon(command.wait()).await.unwrap().success());
+    assert_runs(&kore, &next);
+    assert_eq!(load.audit(&kore).await, 0);
+}
+
+/// Each of these edits would have stopped every node, after a check that passed.
+#[tokio::test]
+async fn the_check_refuses_a_configuration_with_which_the_node_could_not_serve() {
+    let dir = tempfile::tempdir().unwrap();
+    let check = |setting: &str| {
+        fs::write(dir.path().join("kore.toml"), setting).unwrap();
+        let line = ["serve", "--check", "--config=kore.toml", "--data-dir=data"];
+        finish(Command::new(BINARY).args(line).current_dir(&dir))
+    };
+    check("").text();
+    check("listen = '0.0.0.0:7400'\nadvertise = 'localhost:7400'\ninsecure = true").text();
+    for (setting, why) in [
+        ("listen = '0.0.0.0:7400'\nadvertise = 'localhost:7400'", "--insecure"),
+        ("http-listen = '0.0.0.0:7480'", "--insecure"),
+        ("kafka-listen = '0.0.0.0:9092'", "--insecure"),
+        ("listen = '0.0.0.0:7400'\ninsecure = true", "--advertise"),
+        ("kafka-listen = '127.0.0.1'", "cannot listen"),
+        (&format!("rack = '{}'", "a".repeat(1000)), "rack"),
+    ] {
+        check(setting).failed(1, &[why]);
+    }
+    assert!(!dir.path().join("data").exists());
+}
+
+#[tokio::test]
+async fn nothing_switches_if_the_next_start_would_not_find_the_nodes_data() {
+    let kore = Kore::start_installed(Kore::options(1)).await;
+    kore.install_everywhere(&kore.release(1));
+    fs::rename(kore.nodes.data_dir(0), kore.nodes.dir().join("elsewhere")).unwrap();
+    kore.run(UPGRADE).failed(4, &["data directory", "Nothing was switched"]);
+}
+
+/// It would drop the new fields of the map, and label the rest with the new version.
+#[tokio::test]
+async fn an_earlier_release_stores_no_backup_of_an_upgraded_cluster() {
+    let kore = Kore::start_installed(Kore::options(1)).await;
+    let (next, [followed, single]) = (kore.release(1), [backup_dir(), backup_dir()]);
+    let [follow, create] = [("follow", &followed), ("create", &single)]
+        .map(|(verb, dir)| format!("backup {verb} {}", dir.path().display()));
+    let follower = tokio::spawn(run(kore.command(&follow)));
+    let list = format!("backup list {}", followed.path().display());
+    until("it has a base", async || kore.run(&list).text().contains("restore points")).await;
+    kore.install_everywhere(&next);
+    run(kore.command(UPGRADE)).await.text();
+
+    let why = ["only a newer release can back it up"];
+    soon(follower).await.unwrap().failed(1, &why);
+    kore.run(&create).failed(1, &why);
+    assert!(kore.run(&list).text().contains("restore points"), "it can read all that it stored");
+}
+
 /// A check is a child, which at first shares the node's lock and ports.
 #[tokio::test]
 async fn a_node_switches_only_once_its_check_has_ended() {
