@@ -15,8 +15,7 @@ use kore_tls::MaybeTlsStream;
 use kore_wire::Destination;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::SetOnce;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use crate::api::ClientAcceptor;
@@ -30,9 +29,6 @@ use crate::shared::node::Node;
 
 /// How long a new connection may take to send its first byte.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a node that has switched keeps clients waiting. After that, other nodes may be serving.
-const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
-
 /// Serves the native port, from before the node has an identity until the process ends.
 pub struct NativeListener {
     pub security: Arc<Security>,
@@ -42,9 +38,7 @@ pub struct NativeListener {
     info: NodeInfo,
     /// With whether the cluster never takes a second node.
     saved_map: OnceLock<(ClusterMap, bool)>,
-    running: SetOnce<(Arc<Peers>, ClientAcceptor)>,
-    /// See [`Self::hold_clients`].
-    holds_until: OnceLock<Instant>,
+    running: OnceLock<(Arc<Peers>, ClientAcceptor)>,
 }
 
 impl NativeListener {
@@ -56,8 +50,7 @@ impl NativeListener {
             callers: CallerLog::default(),
             info,
             saved_map: OnceLock::new(),
-            running: SetOnce::new(),
-            holds_until: OnceLock::new(),
+            running: OnceLock::new(),
         }
     }
 
@@ -65,12 +58,6 @@ impl NativeListener {
     /// will adopt it.
     pub fn set_saved_map(&self, map: ClusterMap, is_single_node: bool) {
         self.saved_map.set((map, is_single_node)).expect("a node has one identity");
-    }
-
-    /// Has clients wait for [`Self::open`], for a moment. It is for when all nodes start together.
-    /// Clients that were disconnected would dial them all again and again, and slow them down.
-    pub fn hold_clients(&self) {
-        self.holds_until.get_or_init(|| Instant::now() + HOLD_TIMEOUT);
     }
 
     /// From now on, peers' connections go to `peers` and clients' connections to `clients`.
@@ -176,12 +163,6 @@ impl NativeListener {
         let mut socket = self.security.accept_native(socket).await?;
         let mut first = socket.peek_byte().await?;
         if first == Some(Destination::FIRST_BYTE) {
-            if let Some(&until) = self.holds_until.get()
-                && self.node().is_none()
-                && self.descriptors.admits_client(socket.tcp())?
-            {
-                _ = timeout_at(until, self.running.wait()).await;
-            }
             let Some(node) = self.node() else { return Ok(None) };
             check_destination(&mut socket, node).await?;
             first = socket.peek_byte().await?;

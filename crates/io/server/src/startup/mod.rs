@@ -190,9 +190,6 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             checked.map_err(Error::IdentityMismatch)?;
             let me = listener.node_info();
             runtimes.peers.block_on(version::mark(&*disk, &mut membership, &me, &security))?;
-            if written_at < Some(membership.min_version) {
-                listener.hold_clients();
-            }
             Wal::claim(&*disk, membership.map.cluster.0)?;
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
