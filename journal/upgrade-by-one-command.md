@@ -45,10 +45,22 @@ The script is `lab/upgrade.sh` in d26df6cc.
 - The preparation took 7 to 27 s. It halved the log's files, of which the rest are spares. The page cache doubles the rate of loading.
 
 **No call failed, and the pause misses its goal by half a second.** Of the 2.45 s, the stop and the log's recovery take 0.2, the event store 0.1, the rows 0.9, and the
-elections 0.3. The last second passes after the nodes are ready: clients back off for up to 0.2 s, reconnect, and spread their backlog over 0.4 s.
+elections 0.3. The last second passes after the nodes are ready. The guess was that clients back off for up to 0.2 s, reconnect, and spread their backlog over 0.4 s.
 
-While the nodes start, 2,500 clients dial each of them every 0.1 to 0.2 s. That may be why shards load at half their rate in the switch. So a node that has just raised its
-version now keeps clients' connections waiting for up to 2 s, and serves them as soon as it can. That came after these runs, and its gain is not measured.
+While the nodes start, 2,500 clients dial each of them every 0.1 to 0.2 s. So a node that had just raised its version was made to keep their connections waiting, for up to 2 s.
+**That gained nothing, and is gone.** The same job ran again on a quieter host, alternately, with 33 s measured:
+
+| | clients disconnected | clients kept waiting |
+|---|---|---|
+| failed updates | 0, 0, 0 | 0, 0, 0 |
+| the slowest update, s | 3.04, 2.66, 2.71 | 3.03, 2.94, 3.00 |
+| p99 of the 33 s, s | 2.25, 2.07, 2.00 | 2.14, 1.93, 2.14 |
+| from the switch until the last node is `ready`, s | 1.28, 1.22, 1.17 | 1.22, 1.19, 1.32 |
+| the slowest shard's load in the switch, MB/s | 528, 529, 526 | 549, 537, 489 |
+| time stolen from all cores, s | 28, 2, 1 | 9, 1, 2 |
+
+The benchmark printed the pause of writes in only one run, the second on the left: 2.17 s. The p99s put the others near that, so the goal of 2 s is still missed.
+The slow loading of the earlier runs came with stolen time. The second after `ready` is not explained by dialling, and its cause is not known.
 
 ## A second reading
 
@@ -60,7 +72,9 @@ version now keeps clients' connections waiting for up to 2 s, and serves them as
 - **The old `backup follow` went on after the switch,** and labelled its points with the new version. It stores the map as it has decoded it, so it would have dropped a later release's fields. It now ends with an
   error, and so does `backup create`.
 - **A restarted node has no site lease,** and the renewals came every 2 s. In one small run each, the slowest update took 1.7 s with a standby and 1.0 s without. A standby now tries again after 0.2 s while a node does not answer.
-- The Go, Java, TypeScript and both Python libraries ran the main job through a switch, and no call failed. `cargo xtask sim --upgrades` puts the preparation and a common restart in random seeds.
+  That left the small run at 1.8 s, as its wait ends at the next regular renewal. It should keep the 2 s from adding to a longer pause, which was not measured.
+- The Go, Java, TypeScript and both Python libraries ran the main job through a switch, and no call failed. Nor did any of 34 Kafka transactions, one of them open across the switch.
+  `cargo xtask sim --upgrades` puts the preparation and a common restart in random seeds.
 - The new reader of checkpoints was only argued through: every frame that it loads is verified, the chosen files are a chain from their start, and any failure repeats the old search.
 - A file that is replaced between the order and the `exec` is run unchecked. That is a moment in a switch, and a few seconds in a restart in turn. A supervisor would run it too.
 
