@@ -75,6 +75,9 @@ The slow loading of the earlier runs came with stolen time. The second after `re
   That left the small run at 1.8 s, as its wait ends at the next regular renewal. It should keep the 2 s from adding to a longer pause, which was not measured.
 - The Go, Java, TypeScript and both Python libraries ran the main job through a switch, and no call failed. Nor did any of 34 Kafka transactions, one of them open across the switch.
   `cargo xtask sim --upgrades` puts the preparation and a common restart in random seeds.
+- With a node frozen in the switch, 28 runs of those libraries followed the first fix, on a machine with four to eight runnable threads for each core. Calls failed in three: once after a pause of 4.4 s,
+  and twice as `busy`, probably from the overload gate. In one more, the thawed node ended, and its log was lost. The likely cause is a check whose caller had hung up, for whose child the switch did not
+  wait. A check now outlives its caller. That is argued, and the failure did not show again.
 - The new reader of checkpoints was only argued through: every frame that it loads is verified, the chosen files are a chain from their start, and any failure repeats the old search.
 - A file that is replaced between the order and the `exec` is run unchecked. That is a moment in a switch, and a few seconds in a restart in turn. A supervisor would run it too.
 

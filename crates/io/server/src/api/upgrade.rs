@@ -20,7 +20,10 @@ const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
 impl Api {
     pub(super) async fn inspect_program(&self) -> pb::UpgradeStatus {
         let disk = self.node.view.map().members.get(&self.node.id).map_or(DiskId(0), |it| it.disk);
-        let other_program = match self.node.upgrade.inspect(disk).await {
+        // A switch must wait for the check's child, even if the caller has hung up.
+        let node = self.node.clone();
+        let inspection = self.runtime.spawn(async move { node.upgrade.inspect(disk).await });
+        let other_program = match inspection.await.expect("a panic ends the process") {
             Ok(release) => release.map(|it| OtherProgram::Installed(it.into())),
             Err(why) => Some(OtherProgram::Problem(why)),
         };
