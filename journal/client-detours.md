@@ -50,3 +50,8 @@ a node that was cut from all of its clients counted its retransmissions as packe
 
 In two runs with debug builds on a busy machine, the slowest of all libraries' calls, tails and members had gone on 1.4 to 2.1 s after each cut. No call failed.
 What a detour carries, and what searches cost a cluster with thousands of clients, was not measured.
+
+## A second reading
+
+It found one fault, so the change was not released: a detour gets round the limits on each address's logins.
+[Bug 3403](bugs/bug-3403-client-cut-from-a-leader.md), on the main line, has the figures and what is still unchecked.
