@@ -26,3 +26,31 @@ offsets for each stream. The fix needs cluster version 3.
 
 **Review.** The first test passed without the fix: the simulator had filled the holes from the replica that was cut off. That replica is now down,
 the test checks that the others lack the events, and it fails without the fix.
+
+## A snapshot from before the gap
+
+**The empty checkpoint also names the terms before the gap. The replica keeps its events up to the snapshot's last entry, or
+else its latest epoch start, that those terms include.**
+
+A leader that has yet to commit in the new epoch sends a snapshot with no record of the gap. The replica then dropped all its events.
+That cost only a fetch if another replica had them, and those after the snapshot come again with the log. Events before the snapshot
+were gone for good if no other replica had them, nor had fetched them in the meantime.
+
+The first fix took a snapshot for shared if it had the term of the entry before the gap. Three ways remained, each shown by a story
+in `trust_disk_events.rs`:
+
+| how | fix |
+|---|---|
+| The trusted disk had a new term's first entry, and had not applied it. So the snapshot was of an earlier term. | The rule above. |
+| The replica saved a snapshot that was short of the gap, and restarted while its log still had the record of the divergence. Replay took the checkpoint for the old one. | The checkpoint is emptied before that record, so replay keeps one that has entries. |
+| The same, but replay applied the old log to that checkpoint, past the gap and into a later term. The state no longer showed that it had passed the entry before the gap. | Replay notes where each term ended. |
+
+**Rejected.** Comparing epochs in place of terms is unsound, because an epoch can begin twice. Taking the terms from the old log at
+the record of the divergence lost the events in 4 of 10 runs: its beginning may be trimmed, and the earlier terms with it.
+
+**Checked.** 288 variants of the story pass, over the size of segments, the lost writes, a lost election and the time of the power
+cut. Each ends by writing to the lost events' offsets and comparing the replicas.
+
+**Not shown, by reading.** Replay still drops the events if the old log takes an early checkpoint forward but not as far as the gap.
+That needs an earlier power cut which left the old checkpoint past the gap, and the log's commit index between the snapshot and the gap.
+It also drops them if the log has the records of two divergences.

@@ -16,7 +16,7 @@ use kore_partition::{ApplyOutput, ApplyRole, RaftGroupState, epoch, first_term};
 
 use super::entry;
 use super::publishing::PublishingLogs;
-use crate::record::{EpochGap, LogEntry, LogId};
+use crate::record::{EpochGap, LogEntry, LogId, TermHistory};
 use crate::replica::RaftGroup;
 use crate::{Corrupt, Effect};
 
@@ -36,6 +36,8 @@ pub(super) struct Applier {
     is_epoch_unnamed: bool,
     /// The term in which the state was last given its term history.
     recorded_term: Term,
+    /// Where the terms ended that the state left during replay, which its own history lacks.
+    pub replayed_terms: TermHistory,
     publishing: PublishingLogs,
 }
 
@@ -51,6 +53,7 @@ impl Applier {
             adopted: None,
             is_epoch_unnamed: false,
             recorded_term: Term(0),
+            replayed_terms: TermHistory::default(),
             publishing: PublishingLogs::default(),
         }
     }

@@ -185,10 +185,7 @@ impl Shard {
             return Ok(());
         }
         if let WalRecord::Diverged(gap) = record {
-            let empty = RaftGroupState::new(id, state.map.layout(), state.map.settings.id_window);
-            if recovered.applier.reset_if_diverged(gap, empty, effects) {
-                (recovered.checkpoint, recovered.skipped) = (None, None);
-            }
+            recovered.replay_divergence(gap, state, effects);
         }
         if let WalRecord::HardState { term, .. } = record {
             recovered.applier.note_current_term(Term(term));

@@ -3,9 +3,9 @@
 //! If it has the last entry before its leader's gap, then both histories are the same up to there.
 //! The leader's state says at which offsets that was ([`EpochStart`]).
 //!
-//! - A replica that starts over leaves its events in place, and its empty checkpoint names the gap.
-//!   Nobody reads them until a snapshot says which to keep. If the leader's log has every entry, it
-//!   has every event too, and the first entry drops them all.
+//! - A replica that starts over leaves its events in place, and its empty checkpoint names the gap
+//!   and the terms before it. Nobody reads them until a snapshot says which to keep. If the leader's
+//!   log has every entry, it has every event too, and the first entry drops them all.
 //! - A replica that is leaving the group gets the offsets with the leader's history, even if it is
 //!   starting over.
 
@@ -22,7 +22,8 @@ impl Applier {
     pub fn start_over(&mut self, gap: EpochGap, mut empty: RaftGroupState) -> bool {
         let is_shared = self.former_gap() == Some(gap) || self.has_applied(gap.after);
         if is_shared {
-            empty.set_former_history(postcard::to_stdvec(&gap).expect("memory has no limit"));
+            let former = (gap, self.history_of_events().up_to(gap.after));
+            empty.set_former_history(postcard::to_stdvec(&former).expect("memory has no limit"));
         }
         self.replace_with_empty(empty);
         is_shared
@@ -35,14 +36,14 @@ impl Applier {
 
     /// Drops the stored events that may not be in the history of a snapshot that is to be installed.
     pub fn prepare_for(&mut self, snapshot: &RaftGroupState, effects: &mut Vec<Effect>) {
-        let Some(gap) = self.former_gap() else { return self.enter_term(snapshot.term(), effects) };
-        let start = snapshot.epoch_starts().iter().find(|it| last_entry(it) == gap.after);
-        // The leader may have committed nothing since the gap. One term has one log, so all of such a
-        // snapshot is shared.
-        let last = Self::last_applied_of(snapshot);
-        let is_before_gap = last.term == gap.after.term && last.index <= gap.after.index;
-        let earlier = is_before_gap.then(|| snapshot.next_offsets());
-        let mut ends = start.map(|it| &it.next_offsets).or(earlier).cloned().unwrap_or_default();
+        if self.former_gap().is_none() {
+            return self.enter_term(snapshot.term(), effects);
+        }
+        // The leader may have committed nothing since the gap, and then all of its snapshot is shared.
+        let whole = (Self::last_applied_of(snapshot), snapshot.next_offsets());
+        let starts = snapshot.epoch_starts().iter().map(|it| (last_entry(it), &it.next_offsets));
+        let shared = starts.chain([whole]).rfind(|&(entry, _)| self.has_applied(entry));
+        let mut ends = shared.map(|(_, ends)| ends.clone()).unwrap_or_default();
         ends.retain(|log, _| snapshot.next_offsets().contains_key(log));
         if !ends.is_empty() {
             rare!("a replica that had diverged kept its shared events");
@@ -64,17 +65,27 @@ impl Applier {
         }
         let first: Option<Term> = history.gaps().last().map(EpochGap::next_term);
         let Some(term) = first.filter(|&term| self.state.term() < term) else { return };
-        let is_shared = |entry| former == Some(entry) || self.has_applied(entry);
-        if let Some(start) = starts.iter().rfind(|it| is_shared(last_entry(it))) {
+        if let Some(start) = starts.iter().rfind(|it| self.has_applied(last_entry(it))) {
             self.adopt_epoch(term, Some(&start.next_offsets), effects);
         }
     }
 
+    /// Whether the stored events include those of this very entry, and of all before it.
     fn has_applied(&self, entry: LogId) -> bool {
-        let recorded = postcard::from_bytes(self.state.term_history());
-        let mut history: TermHistory = recorded.unwrap_or_default();
-        history.note(self.last_applied());
-        history.has_exactly(entry)
+        self.history_of_events().has_exactly(entry)
+    }
+
+    /// The entries that the stored events are known to come from.
+    fn history_of_events(&self) -> TermHistory {
+        // The empty checkpoint of an earlier release has only the gap.
+        let (last, recorded) = match postcard::take_from_bytes(self.state.former_history()) {
+            Ok((EpochGap { after, .. }, terms)) => (after, terms),
+            Err(_) => (self.last_applied(), self.state.term_history()),
+        };
+        let mut history: TermHistory = postcard::from_bytes(recorded).unwrap_or_default();
+        history.merge(&self.replayed_terms);
+        history.note(last);
+        history
     }
 }
 

@@ -12,7 +12,7 @@ use kore_partition::{RaftGroupState, rare};
 
 use super::RecoveredRaftGroup;
 use crate::context::WorkerState;
-use crate::record::LogEntry;
+use crate::record::{EpochGap, LogEntry};
 use crate::replica::LogStorage;
 use crate::{Corrupt, Effect};
 
@@ -27,6 +27,24 @@ impl RecoveredRaftGroup {
             self.drop_state(state, effects);
         }
         self.skipped = has_checkpoint.then(Vec::new);
+    }
+
+    /// Takes the record at which a replica that had diverged started over.
+    pub(super) fn replay_divergence(
+        &mut self,
+        gap: EpochGap,
+        state: &WorkerState,
+        effects: &mut Vec<Effect>,
+    ) {
+        // The checkpoint was emptied before this record, so one that has entries is from afterwards.
+        let last = self.applier.last_applied();
+        let is_saved = self.checkpoint.is_some_and(|(index, _)| index == last.index());
+        if is_saved && last.index > 0 && !gap.contains(last) {
+            return self.applier.drop_backlog_through(LogIndex::MAX);
+        }
+        if self.applier.reset_if_diverged(gap, self.empty_state(state), effects) {
+            (self.checkpoint, self.skipped) = (None, None);
+        }
     }
 
     /// Applies the entries that the log's last record has shown to be committed.
@@ -45,6 +63,9 @@ impl RecoveredRaftGroup {
         }
         for entry in entries {
             let before = self.applier.state.index();
+            if entry.term() > self.applier.state.term() {
+                self.applier.replayed_terms.note(self.applier.last_applied());
+            }
             self.applier.apply(&entry, effects, |_, _| {})?;
             self.backup_log.replay(&entry, state);
             self.skipped.take_if(|_| self.applier.state.index() > before);
@@ -59,11 +80,11 @@ impl RecoveredRaftGroup {
 
     fn drop_state(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
         rare!("replay dropped the state of a discarded replica");
-        let empty = RaftGroupState::new(
-            self.applier.state.id(),
-            state.map.layout(),
-            state.map.settings.id_window,
-        );
-        self.applier.reset(empty, effects);
+        self.applier.reset(self.empty_state(state), effects);
+    }
+
+    fn empty_state(&self, state: &WorkerState) -> RaftGroupState {
+        let id = self.applier.state.id();
+        RaftGroupState::new(id, state.map.layout(), state.map.settings.id_window)
     }
 }

@@ -7,7 +7,9 @@ use kore_control::{MetadataChange, PlacementChange};
 use kore_model::{Batch, Event, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::LocalReplicaStatus;
 use kore_sim::lost_majority::recover;
-use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, Shape, World};
+use kore_sim::{
+    CALL_TIMEOUT, Delivery, DiskCopy, FOR_EVER, HostId, Judgement, STREAM, Shape, World,
+};
 
 use crate::trusted::{
     A, A_MOMENT, B, C, GROUP, LARGE_LOG, MANY, SMALL_LOG, epoch, is_blank, leave_c_behind, row,
@@ -226,47 +228,128 @@ fn a_replica_that_has_diverged_keeps_the_events_that_both_histories_share() -> J
 #[test]
 fn a_snapshot_from_before_the_epoch_lets_a_diverged_replica_keep_the_shared_events() -> Judgement {
     for cuts_power in [false, true] {
-        let mut world = world(3, SMALL_LOG)?;
-        let events = leave_c_behind_with_events(&mut world)?;
-        write(&mut world, "shared", MANY)?;
-        let copy = leave_c_behind(&mut world)?;
-        write(&mut world, "lost", 5)?;
-        world.run_for(3 * A_MOMENT)?;
-        world.cluster.kill(B);
-        world.cluster.put_back(A, &copy);
-        [A, C].into_iter().for_each(|host| lose_events(&mut world, host));
-        world.cluster.network.intercept(|packet| {
-            let is_for_c = packet.to == NodeId(3) && packet.envelope.snapshot_chunk_end().is_some();
-            if is_for_c && packet.envelope.group() == GROUP {
-                Delivery::Drop
-            } else {
-                Delivery::Pass
+        early_snapshot(4096, leave_c_behind, lose_a_few, |world| {
+            if cuts_power {
+                world.cluster.cut_power(B);
+                world.cluster.start(B);
             }
-        });
-        trust(&mut world, [A, C])?;
-        world.expect("A leads", |world| world.cluster.leaders(GROUP) == [A])?;
-        world.cluster.kill(C);
-
-        // A simulated A fetches any number of events at once, and gives them back. So B's files are the proof.
-        let files = |world: &World| {
-            let paths = world.cluster[B].events_disk.files().into_iter().map(|it| it.0);
-            Vec::from_iter(paths.filter_map(|it| Some(it.split('.').nth(1)?.to_owned())))
-        };
-        let before = files(&world);
-        world.cluster.start(B);
-        world.expect("B has started over", |world| is_blank(world, B))?;
-        world.expect("B has a snapshot", |world| replica(world, B).keys > 0)?;
-        if cuts_power {
-            world.cluster.cut_power(B);
-            world.cluster.start(B);
-        }
-        world.cluster.network.heal();
-        world.cluster.start(C);
-        expect_events(&mut world, &events)?;
-        assert!(files(&world).iter().any(|it| before.contains(it)), "B dropped all its events");
-        world.converge()?;
+            Ok(())
+        })?;
     }
     Ok(())
+}
+
+#[test]
+fn a_snapshot_of_a_term_before_the_gap_lets_a_replica_keep_the_shared_events() -> Judgement {
+    early_snapshot(4096, copy_during_an_election, lose_a_few, |_| Ok(()))
+}
+
+/// B's old log begins after its new checkpoint, so replay applies none of it.
+#[test]
+fn a_restart_with_a_checkpoint_short_of_the_gap_keeps_the_shared_events() -> Judgement {
+    early_snapshot(
+        4096,
+        copy_during_an_election,
+        |world| write(world, "lost", MANY),
+        save_and_restart,
+    )
+}
+
+/// Replay applies B's old log to its new checkpoint, past the gap and perhaps into a later term. The
+/// size of the segments decides how much of that log is left.
+#[test]
+fn a_replay_of_lost_entries_on_an_early_checkpoint_keeps_the_shared_events() -> Judgement {
+    for (segment_bytes, loses_a_term) in [(8192, false), (SMALL_LOG, true)] {
+        let lose = |world: &mut World| {
+            if loses_a_term {
+                hold_an_election(world)?;
+            }
+            write(world, "lost", 1)
+        };
+        early_snapshot(segment_bytes, copy_during_an_election, lose, save_and_restart)?;
+    }
+    Ok(())
+}
+
+fn lose_a_few(world: &mut World) -> Judgement {
+    write(world, "lost", 5)
+}
+
+fn save_and_restart(world: &mut World) -> Judgement {
+    world.cluster.isolate(B);
+    // Long enough for a checkpoint, but not for the log to be trimmed past the divergence.
+    world.run_for(A_MOMENT)?;
+    world.cluster.cut_power(B);
+    world.cluster.start(B);
+    world.run_for(A_MOMENT)
+}
+
+/// Returns A's disk from when it had a new term's first entry, and had not applied it.
+fn copy_during_an_election(world: &mut World) -> Judgement<DiskCopy> {
+    let mut copy = leave_c_behind(world)?;
+    let before = term(world, A);
+    world.cluster.network.cut(A, B);
+    world.run_for(10 * A_MOMENT)?;
+    let last = [A, B].map(|host| replica(world, host).last_index);
+    world.cluster.network.heal();
+    world.expect("A has applied an entry of a new term", |world| {
+        let a = replica(world, A);
+        let has_applied = a.term > before && last.iter().all(|&it| a.applied_index > it);
+        if !has_applied {
+            copy = world.cluster.copy_disk(A);
+        }
+        has_applied
+    })?;
+    Ok(copy)
+}
+
+/// A goes back to a copy, and only B has the first events. B gets a snapshot before the new epoch has
+/// committed anything, and `then` follows at once.
+fn early_snapshot(
+    segment_bytes: u64,
+    copy_a: impl FnOnce(&mut World) -> Judgement<DiskCopy>,
+    lose: impl FnOnce(&mut World) -> Judgement,
+    then: impl FnOnce(&mut World) -> Judgement,
+) -> Judgement {
+    let shape = Shape { log_bytes: SMALL_LOG, segment_bytes, ..Shape::plain(3, 1) };
+    let mut world = world_of(shape, 0)?;
+    let events = leave_c_behind_with_events(&mut world)?;
+    write(&mut world, "shared", MANY)?;
+    let copy = copy_a(&mut world)?;
+    lose(&mut world)?;
+    world.run_for(3 * A_MOMENT)?;
+    world.cluster.kill(B);
+    world.cluster.put_back(A, &copy);
+    [A, C].into_iter().for_each(|host| lose_events(&mut world, host));
+    world.cluster.network.intercept(|packet| {
+        let is_for_c = packet.to == NodeId(3) && packet.envelope.snapshot_chunk_end().is_some();
+        if is_for_c && packet.envelope.group() == GROUP { Delivery::Drop } else { Delivery::Pass }
+    });
+    trust(&mut world, [A, C])?;
+    world.expect("A leads", |world| world.cluster.leaders(GROUP) == [A])?;
+    world.cluster.kill(C);
+
+    // A simulated A fetches any number of events at once, and gives them back. So B's files are the proof.
+    let files = |world: &World| {
+        let paths = world.cluster[B].events_disk.files().into_iter().map(|it| it.0);
+        Vec::from_iter(paths.filter_map(|it| Some(it.split('.').nth(1)?.to_owned())))
+    };
+    let before = files(&world);
+    let has_old_files = |world: &World| files(world).iter().any(|it| before.contains(it));
+    world.cluster.start(B);
+    world.expect("B has started over", |world| is_blank(world, B))?;
+    world.expect("B has a snapshot", |world| replica(world, B).keys > 0)?;
+    then(&mut world)?;
+    assert!(has_old_files(&world), "B dropped all its events at once");
+    world.cluster.network.heal();
+    world.cluster.start(C);
+    expect_events(&mut world, &events)?;
+    assert!(has_old_files(&world), "B dropped all its events");
+    // These take the offsets of the lost events.
+    write(&mut world, "kept", 5)?;
+    world.run_for(3 * A_MOMENT)?;
+    assert!(self::events(&world, B) == self::events(&world, C), "B has events of a lost history");
+    world.converge()
 }
 
 /// B has no room for its snapshot, so its replica is moved to another node, and it never gets one.
