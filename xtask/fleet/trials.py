@@ -150,6 +150,19 @@ def empty_node(fleet: Fleet) -> Json:
     return rejoin(fleet, fleet.cold()[0])
 
 
+@trial(replace(WHOLE_LINK, seconds=40, keys=1_200_000, log="128MiB", event_bytes=3550))
+def empty_beside_starved(fleet: Fleet) -> Json:
+    """As `empty-node`, but a node that shares its groups answers late and can send little, as if short of cores."""
+    fleet.at(5)
+    node = fleet.cold()[0]
+    peers = [peer for it in fleet.partitions() if node in it["replicas"] for peer in it["replicas"] if peer != node]
+    starved = max(fleet.cold(), key=peers.count)
+    fleet.note(f"starve {starved}")
+    fleet.network.set(starved, bps=10e6, delay_ns=25e6)
+    fleet.at(8)
+    return rejoin(fleet, node)
+
+
 @trial(Settings(seconds=40, keys=1_000_000, log="128MiB"))
 def empty_hot_follower(fleet: Fleet) -> Json:
     """A follower of the hot partition returns with an empty disk."""

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkReport {
     pub sent_kb_per_second: u32,
-    /// Whether its budget has lately held bulk bytes back.
+    /// Whether its budget has lately held bulk bytes back. A node that hears the report also sets this
+    /// if the sender's round trip is far above its other neighbours'.
     pub is_full: bool,
 }
 

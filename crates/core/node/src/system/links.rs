@@ -10,6 +10,9 @@ use super::slow_node::REPORT_AGE_MAX;
 use crate::TICK;
 use crate::message::{LinkDelays, LinkReadings, LinkReport, SpeedReport};
 
+/// A neighbour has no room if its round trip is twice the usual one, and this much more.
+const SLOW_MARGIN: Duration = Duration::from_millis(8);
+
 #[derive(Debug, Default)]
 pub(super) struct LinkMonitor {
     /// What the driver last said of our own link.
@@ -50,14 +53,22 @@ impl LinkMonitor {
         let least_ms = self.neighbours.values().map(|(_, report)| report.lateness_ms).min();
         let lateness = self.own_lateness().max(Duration::from_millis(least_ms.unwrap_or(0).into()));
         self.lateness = [self.lateness[1], Duration::ZERO];
-        let theirs = self.neighbours.values().map(|(_, report)| report.round_trip());
+        let mut theirs: Vec<_> = self.neighbours.values().map(|(_, it)| it.round_trip()).collect();
+        theirs.sort_unstable();
         let delays = LinkDelays {
             round_trips: std::mem::take(&mut self.round_trips),
-            neighbours_round_trip: theirs.min().unwrap_or_default(),
+            neighbours_round_trip: theirs.first().copied().unwrap_or_default(),
             lateness,
         };
-        let neighbours = self.neighbours.iter().map(|(&node, (_, it))| (node, it.link)).collect();
-        LinkReadings { delays, neighbours }
+        // A node that is short of cores sends least, and would otherwise seem to have most room. One that
+        // has just started reports no round trip yet.
+        theirs.retain(|it| !it.is_zero());
+        let usual = theirs.get(theirs.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let neighbours = self.neighbours.iter().map(|(&node, (_, report))| {
+            let is_slow = report.round_trip() > 2 * usual + SLOW_MARGIN;
+            (node, LinkReport { is_full: report.link.is_full || is_slow, ..report.link })
+        });
+        LinkReadings { delays, neighbours: neighbours.collect() }
     }
 
     fn own_lateness(&self) -> Duration {
@@ -67,7 +78,31 @@ impl LinkMonitor {
 
 #[cfg(test)]
 mod tests {
+    use kore_model::Bottleneck;
+
     use super::*;
+
+    #[test]
+    fn only_a_neighbour_whose_round_trip_stands_out_is_taken_to_have_no_room() {
+        let cases: [(&[u32], &[u32]); 5] = [
+            (&[9, 10, 11, 40], &[40]),
+            (&[1, 30], &[30]),
+            (&[1, 1, 9], &[]),
+            (&[40, 50, 80], &[]),
+            (&[0, 40], &[]),
+        ];
+        for (round_trips, expected) in cases {
+            let (mut monitor, now) = (LinkMonitor::default(), Instant::default());
+            for (node, millis) in (0..).zip(round_trips) {
+                let mut report = SpeedReport::default();
+                report.figures[Bottleneck::Link as usize] = 1000 * millis;
+                monitor.hear(NodeId(node), report, None, now);
+            }
+            let neighbours = monitor.read(now).neighbours;
+            let full = round_trips.iter().zip(&*neighbours).filter(|(_, it)| it.1.is_full);
+            assert_eq!(Vec::from_iter(full.map(|it| *it.0)), expected);
+        }
+    }
 
     #[test]
     fn a_neighbour_that_waits_for_a_core_explains_a_delay_only_if_no_other_is_heard() {
