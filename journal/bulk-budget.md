@@ -64,4 +64,4 @@ A node that heard no neighbour also kept its limit for ever. It now loses it aft
 - The limit is on bytes. A link that commits fill with packets is helped only by [shedding leaders](spreading-leaders.md).
 - Scans and backups have limits of their own, and are not counted.
 - A cluster of one node has no heartbeats, and so no limit.
-- It has not run on many machines.
+- On [forty machines](runs/forty-machines-with-budgets.md#wrong-guesses), nodes that were short of cores set limits at times, though their links had room.

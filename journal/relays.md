@@ -43,12 +43,37 @@ The last two were not measured apart. The runs are in [full links](runs/full-lin
 ## Kafka's consumers
 
 A leader deals them among the replicas by the same rule, as their *preferred read replica*. That needs version 11 of Fetch. A consumer with a `client.rack` stays in its rack.
+Only the Java client and librdkafka are dealt: see [below](#what-a-second-reading-found).
 
 They get no relays. Java's client takes only a node that the metadata lists as a replica. Every node would have to list the relays, as replicas out of sync, and monitors would report the partition as under-replicated.
 Nor does a follower return a consumer, because only an error can do that. The client comes back by itself after some minutes.
+
+## What a second reading found
+
+**Two Kafka clients never left a dead follower.** At first every consumer was dealt. Four consumers of each client, with default settings, read 150 events of 8 KB a second from three nodes. Each cell is the latest of the four in one run.
+
+| client | a follower is killed for good | killed for 6 s | the same, with no dealing |
+|---|--:|--:|--:|
+| Java 4.4 | 0.3 s | 0.4 s | 0.6 s |
+| librdkafka 2.16 | 0.3 s | 0.2 s | 0.3 s |
+| sarama 1.62 | 4.4 s | 4.6 s | 0.4 s |
+| franz-go 1.22 | **stopped** | 8.2 s | 0.3 s |
+| KafkaJS 2.2 | **stopped** | **stopped** | up to 14 s, if that node was its coordinator |
+
+The stopped ones read nothing in the remaining 45 s or more. They keep a preferred replica for thirty and five minutes. KafkaJS also paused for about 4 s whenever it was dealt. So a leader now deals only the clients that name themselves as one of the first two.
+No client missed or reordered an event. KafkaJS repeated some after its coordinator moved, as it does with no dealing. A follower that is frozen, and not killed, held Java's consumer for its request timeout of 30 s, and librdkafka's for over 50 s.
+
+**Readers could stay for a minute where they fell behind.** This was found by reading, after [forty machines](runs/forty-machines-with-budgets.md#why-bulk-bytes-were-slow) had readers 50 s late.
+
+- A relay kept a reader however far it fell behind. It now returns one that loses ground, as a follower does.
+- A follower took a reader that was 100,000 events behind for a replay, and kept it until it had caught up. That is under 3 s of a hot partition. It now returns one that the end runs away from.
+- A feed stayed at a follower with no room. It now moves to the other after 0.3 s behind. With `packets=9000`, `hot-leader` was still 3.0 s late in one run, so this shows no gain by itself.
+
+With all three, one run each of that trial, `hot-follower` (1.2 s late) and `crowd` (consumers' p99 of 2.1 s) failed no update, at a load average of about 120.
 
 ## What is left
 
 - In a cluster of over 64 nodes a leader hears only its neighbours, so only those become relays.
 - Relays do not feed relays. So a follower's link bounds the readers at about the square of the copies that it carries.
+- A reader that was already behind at a relay can get events for two seconds after their deletion, as it can from its socket's buffer. A new reader cannot.
 - The simulator runs the rings, the plan, the placement and the leader's answer. The feed's timeouts, deletions on request and rights are tested only on real processes.

@@ -19,7 +19,7 @@ After a second failure, a new leader commits nothing until the returned follower
 
 - **The window begins at one slice,** and grows by twice what arrives. It is at most the transfer's share of 12 MiB, 100 ms of the node's rate, and a quarter of the memory that is left. A group that is written fast gets more, as it [must outrun its writes](catch-up.md). That replaced the rule that doubled chunks when a backlog overflowed.
 - **A loss goes back to the last acknowledged place** after 400 ms, with one slice again. Chunks that overtake another wait at the receiver, up to a window. Chunks have a TCP connection of their own, so both are rare outside the simulator.
-- **The sender** is the peer that is heard, whose link is not full, and that sends the fewest bytes. A leader's count a quarter more, and it loses ties. Bytes are compared in steps of 10 MB/s: at first the noise of two idle nodes sent every transfer to one, and one connection carried only 130 MB/s at 20 ms.
+- **The sender** is the peer that is heard, whose link is not full, whose round trip [does not stand out](runs/forty-machines-with-budgets.md#why-bulk-bytes-were-slow), and that sends the fewest bytes. A leader's count a quarter more, and it loses ties. Bytes are compared in steps of 10 MB/s: at first the noise of two idle nodes sent every transfer to one, and one connection carried only 130 MB/s at 20 ms.
 - **A group that has no quorum without this replica** gets the next permit, and the whole window of its shard. Old entries that a commit waits for get a window of 8 MiB at once, and are not [bulk](bulk-budget.md), so readers give way to them.
 
 **Wrong guess.** The sender's places were first kept in the checkpoint scheduler, which starts afresh after each checkpoint. Every checkpoint then cost a transfer a timeout. The simulator's counts of passes showed it.

@@ -47,7 +47,23 @@ A pause is the longest until the next fault, whatever its cause. After the hot l
 Twice, all forty nodes were killed at once and started again with their 60 million keys. The cluster was healthy each time, and the next runs were verified.
 With two shards a node, an update took 319 µs of the nodes' CPU, and with the default of seven, 404 and 414.
 
+## Why bulk bytes were slow
+
+**Work went to the nodes that had lost their cores, because they sent least.** These figures are from each node's metrics, which were sampled every 2 s.
+
+- **The empty node took most of its snapshots from a neighbour that had lost 4 to 5 of its 8 cores.** That sent about 30 MB/s in all. A healthier replica of three of those groups sent none of them for a minute, and then 100 MB/s.
+- **The hot leader's 22 s** were mostly 9 s of starting and replaying its log, and 7.5 s of fetching. It had no limit on bulk in that time.
+- **The first two relays of the hot partition lost up to 5.5 cores each,** for about 45 s, and were neighbours on the ring. They pushed almost nothing then, and 20 to 80 MB/s afterwards. The late readers were probably theirs, but no record names them.
+
+A node now takes a neighbour to have no room if that one's round trip is twice the usual one and 8 ms more. That holds for senders of snapshots, followers and relays, and [readers that fall behind move sooner](../relays.md#what-a-second-reading-found).
+Round trips were not sampled, so we cannot show that the rule would have caught that sender. The nodes that were demoted had 73 to 87 ms, against 10 to 13.
+
+The rig's `empty-beside-starved` gives one sender a round trip of about 27 ms and 10 MB/s. An empty node fetched its 191 MB in 10.7 s before, and in 8.6 s with the rule.
+A node's figure was 0 for 0.7 s after it first heard a new peer, which is when that peer chooses. Using the latest round trip meanwhile gave 7.3 s, but two unit tests showed that it demotes a busy node that has just started, so it was left out. Each is one run on a busy machine, and no update failed.
+So the gain is small and uncertain. A sender that has yet to be heard still counts as idle, and a transfer never leaves a sender that is only slow.
+
 ## Wrong guesses
 
+- **That [the budget for bulk](../bulk-budget.md) held bytes back for nothing.** Nine nodes ever showed a limit, for seconds at a time, and most while they had lost three cores or more. The slow sender sent 32 MB/s both with a limit and without. The rule was left as it is.
 - **That the rig's passing would carry over.** Its nodes are stalled only when a trial says so. It needs a trial in which several stall at random.
 - **That seven shard threads caused the stolen time.** With two, the median and the tail of an update were no better. The nodes' own samples of that run were too large to fetch, and were lost.

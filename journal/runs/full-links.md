@@ -36,5 +36,5 @@ The middle column has [relays](../relays.md), but not the three fixes that follo
 
 - **The four last runs ran together,** and their writers' medians were twice the usual. The load generator's own p99 of lateness was 27 to 51 ms, against 1 or 2 in the four before, so the machine was likely too short of cores.
 - **In both late runs of `hot-leader`,** the new leader's limit on bulk fell to 2 or 3 MB/s while it was short of packets. That likely held back the readers of its other partitions.
-- **With `packets=9000`,** feeds stayed at a follower whose limit was 2 to 16 MB/s, while the other was idle. Commit `7c853be0` moves such a feed. It compiles, has never run, and is kept only in the history.
+- **With `packets=9000`,** feeds stayed at a follower whose limit was 2 to 16 MB/s, while the other was idle. Commit `7c853be0` moves such a feed. It was taken up at [a second reading](../relays.md#what-a-second-reading-found).
 - **An empty node at 20 ms** still gets 156 MB/s, or 178 until its last chunk. Each of its two connections was at times held by the kernel's 4 MiB of send buffer.
