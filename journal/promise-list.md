@@ -1,6 +1,6 @@
 # What Kore promises
 
-**These are the promises of the customer's brief and of Kore's documents at `5e9d2a8b`, under the numbers that [their check](../crates/testing/promises/README.md) uses.** A promise is broken if one run
+**These are the promises of the customer's brief and of Kore's documents at `5e9d2a8b`, and from 251 on those that 0.3.0 added last, under the numbers that [their check](../crates/testing/promises/README.md) uses.** A promise is broken if one run
 shows the opposite, even where a document admits it.
 
 Each ends with its sources, which are mostly pages of the manual and their sections. *Before* means that one call had returned when the other began. An operation of
@@ -357,3 +357,28 @@ unknown outcome may take effect later or never, and once any part of it is seen 
 248. A dormant group keeps its offsets, and is listed again once a request names it. *(groups, Looking after groups)*
 249. HTTP and the console find the events with a key. HTTP refuses a query that is not UTF-8, and tells an absent key from a missing table by its `reason`. *(http, opening; CHANGELOG, What is new)*
 250. Each metric means what its row says, and each alert has a runbook. With `--json`, each result, event or failure of the command is one line. *(monitoring, Metrics; runbooks, opening; cli, For scripts)*
+
+## AI. Upgrades by one command, patching, relays, rotation and fast gets
+
+Each of these also says what checks it. *Episodes* and *rules* are the independent check's. Any other test is by the feature's author or its second reader, and a file with no path is in `crates/tools/cli/tests/cluster`.
+
+251. Nothing switches unless every node passes its check, all have the same release, the cluster is healthy, and the pause is within `--max-pause`. A node runs only the file at the path from which it was started. *(upgrading, What the command does)* Checked by `upgrade_command.rs`.
+252. With the same cluster version, the nodes restart in turn, each once the cluster is healthy, and no answer is wrong. *(upgrading, What the command does)* Checked by the episode `upgrade-in-turn`.
+253. With a higher one they switch together, within their processes, and no answer is wrong. *(upgrading, What the command does)* Checked by the episode `upgrade-together`.
+254. The command, run again, goes on from wherever it or a node was stopped. When it succeeds, every node runs the installed program. *(upgrading, If something fails)* Checked by the rules `command-fails` and `not-upgraded`, and with kills of the command by `upgrade_command.rs`.
+255. The libraries wait out a pause that is shorter than their timeout. *(upgrading, The pause)* Checked by `upgrade_command.rs`, for Rust alone.
+256. A node that starts early with a higher cluster version waits, and changes nothing. Once it has run, earlier releases refuse its directory. *(upgrading, If something fails)* Checked by `upgrade_command.rs` and `upgrades.rs`. Nothing checks the steps for Kubernetes.
+257. With a third of the nodes in each zone, every partition has one replica in each. The status names a rack whose loss would stop a partition. *(patching, opening)* Checked by `racks.rs`.
+258. `deploy/patch.sh` reboots a host only while the cluster is healthy, and no write is lost. *(patching, Patch every machine)* Checked by `patching.rs`.
+259. The next node may be stopped when every node passes `/readyz/strict`. *(monitoring, Probes; containers, Kubernetes)* Checked by `racks.rs`. Nothing checks the disruption budget on Kubernetes.
+260. A relay's readers get every event once and in order, through elections and the failure of any replica or of the relay. *(architecture; protocol, Tails)* Checked by `relays.rs`, the simulator's `--relays` and the conformance suite. The independent check's tails are never sent to a relay.
+261. A relay has the leader confirm each new reader. So it serves no deleted event, no dropped stream, and no user without the right. *(architecture)* Checked by `relays.rs`.
+262. With *n* readers of one partition, each follower and relay sends about √*n* copies. *(capacity)* Checked by the tests of `kore-fanout`'s placement, and measured by the fleet's rig.
+263. Kafka's consumers of a busy partition are dealt among its replicas, and never sent to a relay. *(kafka)* Checked by `kafka/fetching.rs`.
+264. The libraries read the files of the token and the authority for each connection, and use the last content of a missing or empty one. With the new token in the file, calls, tails and consumers outlast the old one's revocation. *(security, Logging in and Tokens)* Checked by the conformance suite's `rotation.rs`, in all five.
+265. A certificate's or authority's near expiry shows in the status, the log, a metric and an alert. *(security, Certificates)* Checked by `security/nodes.rs`.
+266. A silent name server or a dead address stops no node and no library. A seed is never dialled at a remembered address. *(restarts; protocol, Connections)* Checked by the conformance suite's `names.rs`, and by tests of dialling in the libraries.
+267. The default `--memory-limit` heeds a cgroup's `memory.high`. Probes and `/metrics` are served while clients have no descriptor. *(running, Flags; limits)* Checked by `cgroups.rs` and `full_connections.rs`.
+268. Each of the five libraries uses a row from a get in one round trip only once a quorum has confirmed it. *(protocol; sdk/README, The conformance suite)* Checked by the conformance suite's `fast_gets.rs`, against scripted nodes. The rule `stale-read` checks the nodes' side, with a client of its own.
+269. A disk that stalls for a second and recovers moves no leader. *(operating)* Checked by the simulator's `slow_disks.rs`.
+270. KafkaJS and old sarama publish no late record batch, even in a topic that was made again. They may have to abort. *(kafka-transactions)* Checked by the races of `kore-transactions`, and the simulator's `--transactions`.

@@ -59,6 +59,8 @@ var episodes = []episode{
 	{"no-majority", []int{6, 81, 82}, (*Nemesis).takeMajority},
 	{"kill-all", []int{6, 9, 82}, (*Nemesis).killAll},
 	{"rolling-restart", []int{6, 93}, (*Nemesis).restartInTurn},
+	{"upgrade-in-turn", []int{6, 252, 254}, func(m *Nemesis) { m.upgrade(0) }},
+	{"upgrade-together", []int{6, 253, 254}, func(m *Nemesis) { m.upgrade(1) }},
 	{"restart-while-down", []int{6, 83}, (*Nemesis).restartWhileDown},
 	{"power-one", []int{9, 82}, (*Nemesis).cutPowerOfOne},
 	{"power-all", []int{9, 42, 82, 119}, (*Nemesis).cutPowerOfAll},

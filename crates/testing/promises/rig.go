@@ -139,6 +139,7 @@ func newRig(out string, count, partitions, replicas int, flags, settings, featur
 	r.flags = append(flags, fmt.Sprint("--nodes=", count), fmt.Sprint("--partitions=", partitions), fmt.Sprint("--replicas=", replicas))
 	sh(`mount --make-rprivate /; mount -t tmpfs none /run; ip link set lo up
 		ip link add br0 address 02:00:00:00:00:01 type bridge; ip addr add 10.9.0.1/24 dev br0; ip link set br0 up`)
+	linkProgram()
 	for index := range count + 1 {
 		n := &Node{rig: r, index: index, settings: settings, ip: fmt.Sprint("10.9.0.", 11+index), mount: fmt.Sprint("/run/n", index)}
 		sh("mkdir %[1]s; truncate -s %d %[1]s.knobs", n.mount, 8*knobCount)

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-const promiseCount = 250
+const promiseCount = 270
 
 // rules gives the promises that each rule tests, and that a violation of it breaks.
 var rules = map[string][]int{
@@ -160,6 +160,7 @@ var rules = map[string][]int{
 	"blind-add":                  {246},
 	"trace":                      {247},
 	"find-by-key":                {249},
+	"not-upgraded":               {254},
 }
 
 // borrowed gives promises that other rules test, in a run that has some feature or has done something.
