@@ -1,6 +1,6 @@
 # How each promise is checked
 
-**Of [the 250 promises](../promise-list.md), 72 are checked, 176 in part, and 2 not at all.** [The recorded check](../../crates/testing/promises/README.md)
+**Of [the first 250 promises](../promise-list.md), 72 are checked, 176 in part, and 2 not at all.** [The recorded check](../../crates/testing/promises/README.md)
 covers 160, and named tests 84. The mapping is model-labelled and was made by reading. Apart from the rows that say *by hand*, nothing was run for it but a script that found each test's name.
 
 - A *rule* is one of `verdict.go`. A *borrowed* rule was written for another promise, and counts in a run that has the feature. An *episode* is a fault
