@@ -374,7 +374,7 @@ Each of these also says what checks it. *Episodes* and *rules* are the independe
 260. A relay's readers get every event once and in order, through elections and the failure of any replica or of the relay. *(architecture; protocol, Tails)* Checked by `relays.rs`, the simulator's `--relays` and the conformance suite. The independent check's tails are never sent to a relay.
 261. A relay has the leader confirm each new reader. So it serves no deleted event, no dropped stream, and no user without the right. *(architecture)* Checked by `relays.rs`.
 262. With *n* readers of one partition, each follower and relay sends about √*n* copies. *(capacity)* Checked by the tests of `kore-fanout`'s placement, and measured by the fleet's rig.
-263. Kafka's consumers of a busy partition are dealt among its replicas, and never sent to a relay. *(kafka)* Checked by `kafka/fetching.rs`.
+263. Kafka's consumers of a busy partition are dealt among its replicas only if their client leaves a dead one, and are never sent to a relay. *(kafka)* Checked by `kafka/fetching.rs`.
 264. The libraries read the files of the token and the authority for each connection, and use the last content of a missing or empty one. With the new token in the file, calls, tails and consumers outlast the old one's revocation. *(security, Logging in and Tokens)* Checked by the conformance suite's `rotation.rs`, in all five.
 265. A certificate's or authority's near expiry shows in the status, the log, a metric and an alert. *(security, Certificates)* Checked by `security/nodes.rs`.
 266. A silent name server or a dead address stops no node and no library. A seed is never dialled at a remembered address. *(restarts; protocol, Connections)* Checked by the conformance suite's `names.rs`, and by tests of dialling in the libraries.

@@ -45,11 +45,15 @@ func (r *Rig) install(higher byte) string {
 // upgrade repeats the command until it succeeds, mostly beside other harm. Every node must then run the release.
 func (m *Nemesis) upgrade(higher byte) {
 	release := m.rig.install(higher)
-	if higher > 0 && m.standby != nil {
+	if higher > 0 && m.follower != nil {
 		m.expectFollowers()
-		m.rig.fault("restart kore standby run with that release")
-		m.standby.end()
-		m.standBy()
+		m.rig.fault("restart kore backup follow and any standby with that release")
+		if m.standby != nil {
+			m.standby.end()
+			m.standBy()
+		}
+		m.follower.end()
+		m.follow()
 	}
 	var meddling sync.WaitGroup
 	if m.flip(0.7) {
