@@ -1,0 +1,57 @@
+# The promises, with upgrades by one command
+
+**All 18 runs on real processes passed. Two of 5,390 simulated seeds failed:** one by a rule that has since been taken out, and one by a fault of the simulator's check, which is not mended.
+
+Somebody who wrote none of the changes ran these, and listed [promises 251 to 270](../promise-list.md). The binaries had the `quick` profile. The 32 cores had a load of 120 to 170 for the first build.
+
+## Real processes
+
+Each run of [the check](../../crates/testing/promises/README.md) had 150 s of faults, or 25 to 90 s where its episodes were chosen. None tolerated a rule, and none was repeated.
+
+| code | seed | nodes | features | episodes | faults | commits | result |
+|---|--:|--:|---|--:|--:|--:|---|
+| `8b924e94` | 73101 | 5 | tier, certs, follow | 17 | 67 | 95,517 | passed |
+| `8b924e94` | 73102 | 3 | no-ntp, follow, standby | 15 | 50 | 104,355 | passed |
+| `8b924e94` | 73103 | 4 | certs, follow, standby | 12 | 52 | 45,877 | passed, with only upgrades |
+| `8b924e94` | 73104 | 5 | tier, certs, follow | 15 | 136 | 65,603 | passed |
+| `8b924e94` | 73105 | 3 | tier, no-ntp, certs, kip-848 | 18 | 74 | 79,775 | passed |
+| `8b924e94` | 73106 | 4 | tier, kip-848 | 4 | 101 | 30,195 | passed, from older data |
+| `8b924e94` | 73107 | 5 | tier, certs, standby, follow | 13 | 65 | 76,791 | passed |
+| `8b924e94` | 73108 | 3 | tier, kip-848 | 19 | 65 | 115,685 | passed |
+| `8b924e94` | 73109 | 4 | no-ntp, certs, kip-848, follow, standby | 20 | 85 | 103,473 | passed |
+| `8b924e94` | 73110 | 5 | tier, no-ntp, certs, kip-848 | 12 | 49 | 62,795 | passed |
+| `8b924e94` | 73111 | 3 | tier, no-ntp, certs, kip-848 | 16 | 55 | 74,502 | passed |
+| `8b924e94` | 73112 | 4 | tier, certs, standby, follow | 17 | 63 | 96,219 | passed |
+| `8b924e94` | 73115 | 4 | certs, kip-848, follow | 24 | 88 | 87,278 | passed |
+| `edb6e01a` | 73121 | 4 | certs, kip-848, follow, standby | 18 | 67 | 93,773 | passed |
+| `edb6e01a` | 73122 | 5 | certs, kip-848 | 20 | 82 | 92,222 | passed |
+| `edb6e01a` | 73123 | 3 | follow, standby | 18 | 67 | 110,286 | passed |
+| `edb6e01a` | 73124 | 4 | follow, standby | 6 | 29 | 24,057 | passed, with only `upgrade-together` |
+| `edb6e01a` | 73125 | 5 | follow, standby | 7 | 28 | 27,919 | passed, with only `upgrade-together` |
+
+- **Two episodes are new.** They run `kore cluster upgrade`, mostly while a node is killed, paused, cut off or loses power. The next release is a copy with a higher stamp, so no format changes. They allow a pause of 30 s, and so do not judge its length.
+- **Older data.** In seed 73106, a build from before the new rows, checkpoints and segments ran a storm. All nodes were killed under load, and the new build went on from their directories. That episode was not kept. The 64 tests of `stored_data` passed on `8b924e94` too.
+- **Not covered here:** relays, rotation and the libraries. The list says what checks those.
+
+## The simulator
+
+The modes were `--mixed`, `--relays`, `--transactions`, `--recovery`, `--timers`, `--backups` and plain. Each began 10,000 seeds after the one before.
+
+| code | first seed | seeds in each mode | failed |
+|---|--:|--:|---|
+| `8b924e94` | 7300000 | 200 | none |
+| `8b924e94` | 7400000 | 450 | 7410080, 7460104 |
+| `edb6e01a` | 7500000 | 120 | none |
+
+- **7460104, plain.** All three replicas ran, and their groups waited for ever, because a disk "may have a twin" in a reduced membership. That rule left with [planned reboots](../planned-reboots.md), and the seed passes on `edb6e01a`.
+- **7410080, `--relays`. It still fails.** After a recovery, a reader of the new epoch got an event that its feed had read from a store of epoch 0. The event was right: the new leader had the same one at that offset.
+  The feed's replica had [adopted the epoch](../../crates/core/node/src/shard/shared_events.rs), and was confirmed in it. It then applied the last entries before the gap, which the new leader had committed. That names its store's epoch 0 again, until it applies the next entry.
+  The check takes that name for the event's history. The server confirms a feed only once the replica's own term is of the epoch, so no old leader can add to its log. That part is argued.
+  A check as strict would accept such an event only if a leader of the reader's epoch has the same.
+
+## By reading
+
+- **Rows, locks and commands.** No fault was found. The new form of a row exists only in memory, and no entry's result depends on its size. A row counts about a byte more, before rounding, towards a table's size. The only new `unsafe` is the call of `mi_malloc`, and a test checks its alignment.
+- **Ties of clocks.** The story `a_stop_that_only_a_log_remembers_is_taken_over_by_its_node` waits one round more in its set-up, and asserts the same. The model lost an excuse, so it is stricter. The wait to hear all neighbours counts from the process's start, so a node that hears nobody for half a second copies the first time that it then hears.
+- **A late record in a topic that was made again.** No fault was found.
+- **A snapshot from before the epoch.** The first fix of that covered only a snapshot of the gap's own term. If the trusted disk had a new term's first entry and had not applied it, a diverged replica still dropped all its shared events. A story showed that. To compare epochs instead of terms is not sound, because an epoch can begin twice.
