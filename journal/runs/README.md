@@ -50,4 +50,4 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [first-timing-of-the-lean-path](first-timing-of-the-lean-path.md) | What did the lean commit path gain in full runs? | A third of the CPU, and 170,000 a second in memory. Nothing yet on the disk. | Measurements. |
 | [what-the-disk-bears](what-the-disk-bears.md) | Can the main job reach 160,000 a second on the VM's disk? | No. The disk stalls every 35 s once 8 GB of distinct bytes are written, with or without Kore. | Measurements. |
 | [forty-machines-with-budgets](forty-machines-with-budgets.md) | Do forty machines carry the job through three failures, with budgets and relays? | Not on hosts that took up to half of some nodes. No answer was wrong. | Measurements. |
-| [promises-with-upgrades](promises-with-upgrades.md) | Do the promises hold with upgrades by one command, and the new rows and locks? | Every run on real processes passed. Two simulated seeds failed, by a rule that is gone and by the check of relays. | A record. |
+| [promises-with-upgrades](promises-with-upgrades.md) | Do the promises hold with upgrades by one command, and the new rows and locks? | Every run on real processes passed. Four simulated seeds failed, two of them for causes that are not known. | A record. |
