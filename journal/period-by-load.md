@@ -75,14 +75,14 @@ the cheaper commit path. The host stole at most a second from each. Cells are p5
 **The price is CPU at a middling load:** a quarter more than the old build at 50,000. Keeping a hot home's batches at home gains only 0.1 to 0.3 ms of the median.
 At 60,000 the generator started a hundredth of its updates 1.9 ms late or more. Its five threads had 12,000 updates a second each, and gets in one round trip.
 
-That host then began to steal, up to 570 s from a run. So **the new rule has no figure in memory,** at 130,000 or at 200,000. In the first sweep, no period let the slow host commit 200,000. Its shards took 77 µs for an update and
+That host then began to steal, up to 570 s from a run. So the figures in memory [came later](#old-against-new). In the first sweep, no period let the slow host commit 200,000. Its shards took 77 µs for an update and
 the generator 55, and both were saturated. The shards' profile was flat: `memmove` had about 5%, and no function of the kernel's had over 4%.
 
 At 1,000 a second the old build had medians of 3.5, 6.4 and 3.8 ms, and the new one 3.0, 5.8 and 4.8, while the host stole 8 to 31 s from each run. The period is zero there in both.
 Three idle nodes took 7 to 17% more CPU than the old build's. The new rule had added sums of seven histograms to each sample of the load. With one pass over the counters in their place, three idle nodes took 383, 399 and 398 ms in 5 s,
 beside 387, 414 and 396 for the build before the rule, on a busy machine.
 
-The run at 200,000 that lost 570 s ended unverified, and the script did not keep whether a check had failed or could not be made. Three runs on starved cores afterwards were all verified.
+The run at 200,000 that lost 570 s ended unverified, and the script did not keep whether a check had failed or could not be made. [Stalls can cause the second](#the-unverified-run).
 
 ## Small machines
 
@@ -101,6 +101,50 @@ machines still get 48, as they may be the start of something large. The status s
 
 With those defaults and a period of 450 µs, one run of 20 s after the full warm-up had a p50 / p99 of **12.7 / 39.6 ms,** and the shards were 91% busy. The host stole from two further runs, which fell behind.
 The runs that had passed had periods under 250 µs, but were also too short for keys to expire. So the full period is now 200 µs times the root of the number of shards, which fits those runs and the best at five shards.
-**That was not run on a quiet machine.** On six cores of a busy one, runs with 200 and 450 µs differed less than two with the same.
+**It [did not pass](#old-against-new) on a quiet machine either.** On six cores of a busy one, runs with 200 and 450 µs differed less than two with the same.
 
 Huge pages needed three shards. They now need that or 6 GiB. With no such condition, nodes of two shards and 4 GiB grew by about 170 MiB at their first load.
+
+## A second reading
+
+### Old against new
+
+These are plain builds of `aee78dda` and `edb6e01a`, in turn, on 32 cores of a Zen 3 VM, with default settings. Each run measured 10 s after 33, but 6 after 2 at 1,000 a second, with 10,000 rows preloaded.
+**Every run was verified,** with no check left unmade. Cells are p50 / p99 in ms, and then the nodes' and the generator's µs for an update. The host stole at most a second, unless a cell says more.
+The scripts are in the history, from "lab: time the old and the new build, and keep each verdict".
+
+| offered | | | | |
+|---|---|---|---|---|
+| 130,000, in memory | old | 11.5 / 235; 140, 58; 0.2% failed; 217 s stolen | 9.8 / 16.2; 134, 54 | 9.0 / 13.1; 127, 51 |
+| | new | 9.4 / 12.7; 94, 44 | 9.7 / 13.4; 97, 46 | 9.2 / 12.5; 93, 43 |
+| 185,000, in memory | new | 32 / ∞; 94, 55; 2% failed; 7 s stolen | | |
+| 200,000, in memory | new | 50 / ∞; 96, 64; 15% failed; 7 s stolen | | |
+| 40,000, eight cores, on the disk | new | 7.5 / 28; 92, 50 | 34 / ∞; 95, 64; 6% failed | 16 / ∞; 89, 58; 1.5% failed |
+| 1,000, on the disk | old | 2.1 / 3.6; 2,033, 256 | 2.1 / 3.5; 2,082, 260 | 2.1 / 3.4; 2,055, 260 |
+| | new | 2.0 / 3.6; 1,894, 251 | 2.0 / 3.4; 1,899, 265 | 2.0 / 3.3; 1,940, 262 |
+
+**The goals of 85 and 40 µs at 130,000, of 200,000 in memory, and of 40,000 on eight cores are all missed.** The most committed in memory was 180,000 a second. On eight cores the nodes and the generator
+took 5.6 to 6.0 cores. No lower rate was tried there, and nor was the old build. Latency at 1,000 a second is no worse.
+
+### Gets in one round trip
+
+The four libraries' rules match `read_quorum.rs` clause by clause. Each asks anew for every get, on its first copy alone, and takes the voters from the leader. No fault was found.
+One choice differs from Rust's, and concerns only speed: after a failure they refresh from any replica, not from the one with the later term.
+
+All four then read counters from real nodes, with three replicas on four nodes and five on six, through 141 freezes, and kills and drains. In 109 of those the frozen nodes thawed cut off from their peers, with gets waiting.
+None of 500,000 gets was stale or failed. **That is weak evidence about a deposed leader:** a control that skipped the quorum got stale rows in only one of the eight runs. The scripted cases of the conformance suite are the stronger test.
+
+### The unverified run
+
+What ended that run cannot be known now. These runs were stalled on purpose, on a busy machine. **None had a violation.**
+
+| offered | harm | verdict | unchecked |
+|--:|---|---|--:|
+| 60,000; 200,000 | confined to six cores; to two | verified | 0 |
+| 200,000 | four cores, shared with eight busy loops | verified | 0 |
+| 2,000 | every process stopped for 12 s | verified | 0 |
+| | the generator stopped for 12 s | incomplete | 75,323 |
+| | the generator; the nodes; all stopped for 35 s | incomplete | 24,467; 610; 708 |
+| 60,000 | six cores, and processes stopped at random for up to 3 s | incomplete | 218 |
+
+So overload alone stays verified, and stalls make a run incomplete. A consumer that is silent for 10 s is replaced, a key expires after 30 s and can no longer be read back, and a check is given up after 30 or 45 s.
