@@ -116,6 +116,8 @@ async fn reads_writes_and_failover_go_on_while_the_control_group_is_down() {
     assert!(run(&kore, "cluster voters 1,4,7").text().contains("nodes 1, 4, 7"));
     until_at_rest(&kore, 9).await;
     let load = Load::start(&kore).await;
+    // A stream's first keyed event needs the control group.
+    load.advance().await;
     kore.settle().await;
     let leaders = kore.client.status().await.leaders();
     let leads = |node: &usize| {

@@ -138,6 +138,8 @@ async fn a_lost_sites_promotion_reads_the_base_for_a_machine_that_is_stuck_befor
     let mut second = Cluster::prepare(Kore::options(1)).unwrap();
     let machine = stand_by(&store, &second, 0).await;
     signal(&machine, "STOP");
+    // No base that stays sound may be later than the damaged point.
+    let sound = manifests(&store).len();
     store.next_point().await;
     let point = store.objects("points").pop().unwrap();
     store.next_point().await;
@@ -146,7 +148,7 @@ async fn a_lost_sites_promotion_reads_the_base_for_a_machine_that_is_stuck_befor
     store.next_point().await;
     drop(follower);
     flip_a_bit(&point);
-    manifests(&store)[bases..].iter().for_each(|it| damage_objects(it.parent().unwrap()));
+    manifests(&store)[sound..].iter().for_each(|it| damage_objects(it.parent().unwrap()));
     signal(&machine, "CONT");
     until("it meets the damage", async || machine.log().contains("is damaged")).await;
 
