@@ -54,3 +54,5 @@ cut. Each ends by writing to the lost events' offsets and comparing the replicas
 **Not shown, by reading.** Replay still drops the events if the old log takes an early checkpoint forward but not as far as the gap.
 That needs an earlier power cut which left the old checkpoint past the gap, and the log's commit index between the snapshot and the gap.
 It also drops them if the log has the records of two divergences.
+
+**A suspicion, also not shown.** Three uses of `trust-disk` that switch histories and back, with a restart between, might keep the middle history's events.

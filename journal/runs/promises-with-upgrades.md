@@ -52,8 +52,9 @@ The modes were `--mixed`, `--relays`, `--transactions`, `--recovery`, `--timers`
   The feed's replica had [adopted the epoch](../../crates/core/node/src/shard/shared_events.rs), and was confirmed in it. It then applied the last entries before the gap, which the new leader had committed. That names its store's epoch 0 again, until it applies the next entry.
   The check takes that name for the event's history. The server confirms a feed only once the replica's own term is of the epoch, so no old leader can add to its log. That part is argued.
   A check as strict would accept such an event only if a leader of the reader's epoch has the same.
-- **7610240, `--relays`. Its cause is not known.** It has the same message, between two later epochs, just after a replica installed a snapshot. Nobody has compared its event with the leader's.
+- **7610240, `--relays`. It still fails.** It has the same message, between two later epochs, just after a replica installed a snapshot. Its event was right too: the new epoch's leader had the same one at that offset.
 - **7610050, `--relays`. Its cause is not known.** A group has one replica, whose node gets an old disk and is trusted. The group never serves again: the replica has an empty log beside a state at entry 582, is incomplete, and waits on probation for itself.
+  The old disk's replica was discarded as it started, and the status says that the majority is lost. So Kore may be rightly waiting for `recover`, which this run's operator does not give. That is argued.
 
 ## By reading
 

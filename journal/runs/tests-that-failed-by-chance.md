@@ -14,3 +14,11 @@ CI refused `bc2a56dc` for one cluster test, which had passed on that commit befo
 | `waste_never_takes_the_room_for_its_rewrite_in_a_directory_of_many_files` | Probably [bug 5001](../bugs/bug-5001-ballast-lags-a-burst.md). | Fixed. |
 | One of `directories_open_whole_years_later` | Its port was taken. Scripts that ignore the tests' reservations ran on the machine, with ports in that range. | Unchanged. |
 | `scattered_deletes_of_medium_rows_give_memory_back` | [Bug 5003](../bugs/bug-5003-slow-deletes-free-too-little.md). | Fixed. |
+
+## Two more, with the upgrade command's release
+
+Both failed once in a full run at a load of 150.
+
+- **`reads_writes_and_failover_go_on_while_the_control_group_is_down`** also hung in 2 of 179 runs by itself. No node reported a problem with any partition.
+  It killed the control group's majority just after its load began, and a stream's first keyed event needs that majority. It now lets the load advance first. The cause is inferred from the logs' times.
+- **`a_lost_sites_promotion_reads_the_base_for_a_machine_that_is_stuck_before_it`** saw a promotion succeed that should have met damage. It counted the sound bases after the point that it damages, so one of them could be later than that point. It now counts them before. The cause is from reading.
