@@ -11,6 +11,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let builder = builder.boxed(".kore.v1.CallResponse.response.group");
     let builder = builder.boxed(".kore.v1.Call.request.group");
     let builder = builder.boxed(".kore.v1.Call.request.alter_cluster");
+    let builder = builder.boxed(".kore.v1.Scan.query");
     let builder = builder.boxed(".kore.v1.CallResponse.response.scan");
     Ok(builder.boxed(".kore.v1.CallResponse.response.description").compile_fds(files)?)
 }

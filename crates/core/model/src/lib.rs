@@ -25,6 +25,7 @@ mod offset_commit;
 mod outcome;
 mod prefetch;
 pub mod producer_offsets;
+pub mod query;
 mod quota;
 mod read_quorum;
 mod recovery;

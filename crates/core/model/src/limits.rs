@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{
     Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, Request,
-    RequestId, Scan, ScanView, Write,
+    RequestId, Scan, ScanDetail, ScanView, Write,
 };
 
 /// The longest name of a table, stream or group. It is Kafka's limit for a topic.
@@ -47,6 +47,13 @@ pub const STORED_OUTCOME_BYTES: usize = 64 << 10;
 pub const SCAN_ROWS: usize = 1000;
 /// A page of a scan ends with the row that takes its keys and values to this size.
 pub const SCAN_BYTES: usize = 256 << 10;
+/// The most conditions that a query may have, and the most selected fields, and the most sums.
+pub const QUERY_PATHS: usize = 16;
+/// The total size of a query's paths and literals.
+pub const QUERY_BYTES: usize = 4 << 10;
+/// The longest path of a JSON field, and its most steps.
+pub const PATH_BYTES: usize = 256;
+pub const PATH_STEPS: usize = 8;
 /// How long a table snapshot lasts while none of its pages is read: by default, at least and at most.
 pub const SNAPSHOT_LEASE: Duration = Duration::from_secs(60);
 pub const SNAPSHOT_LEASE_MIN: Duration = Duration::from_secs(10);
@@ -201,6 +208,13 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
         return malformed(
             "a scan's `from` is above its `to`; it is the lower key, even in reverse",
         );
+    }
+    scan.query.compile()?;
+    if !scan.query.is_empty() || scan.detail == ScanDetail::Totals {
+        return malformed("this node does not serve queries");
+    }
+    if scan.query.index.is_some() {
+        return malformed("this node does not serve look-ups in an index");
     }
     let lease_ms = |lease: Duration| usize::try_from(lease.as_millis()).unwrap_or(usize::MAX);
     at_most("a snapshot's lease in ms", lease_ms(scan.lease), lease_ms(SNAPSHOT_LEASE_MAX))?;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::query::{Predicate, Query, Totals};
 use crate::{Catalog, Invalid, Name, PartitionId, Row, SnapshotId, limits, unqualify};
 
 /// Asks for a table's rows, in order of key and then of routing key.
@@ -33,6 +34,7 @@ pub struct Scan {
     /// How long a new snapshot lasts while none of its pages is read, up to
     /// [`limits::SNAPSHOT_LEASE_MAX`]. Zero stands for the default.
     pub lease: Duration,
+    pub query: Query,
 }
 
 /// A key's bytes and its routing key, by which a scan is ordered.
@@ -77,6 +79,8 @@ pub enum ScanDetail {
     Keys,
     /// No rows, but only their count and size.
     Count,
+    /// No rows, but only the [`Totals`] of the scan's query.
+    Totals,
 }
 
 /// The response to a [`Scan`]. It may be empty and yet not be the last.
@@ -104,6 +108,11 @@ pub struct ScanPage {
     pub snapshot: Option<SnapshotId>,
     /// Tells the leader's own node to renew the snapshot's lease on all partitions. No client gets it.
     pub is_renewal_due: bool,
+    /// For [`ScanDetail::Totals`]. The last merged page has those of the whole scan, and the earlier
+    /// ones have none. Any other page has those of its own rows.
+    pub totals: Option<Totals>,
+    /// Whether the totals begin again with this page, because its cursor was another replica's.
+    pub is_restarted: bool,
 }
 
 /// A row with its key.
@@ -163,6 +172,18 @@ impl Scan {
         Self { detail, ..self }
     }
 
+    /// Only the rows for which this holds too.
+    pub fn matching(mut self, predicate: Predicate) -> Self {
+        self.query.filter.push(predicate);
+        self
+    }
+
+    /// Adds to [`Query::select`].
+    pub fn selecting(mut self, paths: impl IntoIterator<Item: Into<String>>) -> Self {
+        self.query.select.extend(paths.into_iter().map(Into::into));
+        self
+    }
+
     /// Chooses [`ScanView::Live`].
     pub fn live(self) -> Self {
         Self { view: ScanView::Live, ..self }
@@ -187,13 +208,18 @@ impl Scan {
         let add = |seed: u64, field: Option<&[u8]>| {
             xxh3_64_with_seed(field.unwrap_or_default(), seed.wrapping_add(field.is_some().into()))
         };
-        fields.into_iter().fold(seed, add) as u32
+        let Query { filter, select, sums, index } = &self.query;
+        let filter = filter.iter().flat_map(|it| [&it.path, it.comparison.symbol(), &it.value]);
+        let query =
+            filter.chain(select.iter().chain(sums).map(String::as_str)).chain(index.as_deref());
+        let query = query.chain((self.detail == ScanDetail::Totals).then_some("totals"));
+        fields.into_iter().chain(query.map(|it| Some(it.as_bytes()))).fold(seed, add) as u32
     }
 
     /// Fails unless a cursor with this digest continues this scan.
     pub fn check_digest(&self, digest: u32) -> Result<(), Invalid> {
         let why = "that cursor is of another scan, so send it with its first page's table, prefix, \
-                   bounds, direction and routing key";
+                   bounds, direction, routing key and query";
         if digest == self.digest() { Ok(()) } else { Err(Invalid::Malformed(why.into())) }
     }
 

@@ -106,7 +106,7 @@ impl JobBody {
                 }
                 Self::Read(ReadQuery::Scan(_, scan)) | Self::FollowerPage(_, scan) => {
                     let keys = [&scan.prefix, &scan.cursor, &scan.from].into_iter().chain(&scan.to);
-                    keys.map(|it| it.len()).sum()
+                    keys.map(|it| it.len()).sum::<usize>() + scan.query.bytes()
                 }
                 Self::Snapshot(job) => job.bytes(),
                 Self::Read(_)

@@ -259,7 +259,7 @@ fn add_row(row: RowRef, stored_bytes: usize, scan: &Scan, page: &mut ScanPage) -
     page.count += 1;
     page.stored_bytes += stored_bytes as u64;
     let value = match scan.detail {
-        ScanDetail::Count => return 0,
+        ScanDetail::Count | ScanDetail::Totals => return 0,
         ScanDetail::Keys => Bytes::new(),
         ScanDetail::Rows => Bytes::copy_from_slice(row.value),
     };

@@ -82,7 +82,10 @@ impl Files {
         self.segments.last_mut().unwrap_or(&mut self.base).extend(slice.blocks);
         if let Some(count) = self.plan.take_if(|_| slice.is_complete).and_then(|it| it.drops) {
             let (bytes, last) = state.drop_checkpoint_segments(count, state.index());
-            assert_eq!(bytes, self.segments.drain(..count).flatten().map(|it| it.len()).sum());
+            assert_eq!(
+                bytes,
+                self.segments.drain(..count).flatten().map(|it| it.len()).sum::<usize>()
+            );
             self.base.extend(self.promoted.drain(..).chain(last.blocks));
         }
         slice.is_complete

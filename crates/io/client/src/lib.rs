@@ -63,6 +63,7 @@ pub use kore_model::group::{
     EventRetry, GroupDescription, GroupError, GroupState, GroupSummary, MemberDescription,
     StreamPartitionRef,
 };
+pub use kore_model::query::{Comparison, Decimal, Predicate, Query, Sum, Totals};
 pub use kore_model::{
     AbortReason, Add, Append, Batch, Condition, Event, EventOffset, Expect, FinalOutcome,
     FoundState, GeneratedId, Generation, Header, Invalid, Key, Mutation, Name, NodeId,

@@ -22,6 +22,7 @@ mod outcome;
 mod page;
 mod parse;
 pub mod pushes;
+mod query;
 mod read_quorum;
 mod recovery;
 mod scan;

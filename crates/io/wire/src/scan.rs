@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
+use kore_model::query::Query;
 use kore_model::{
     Invalid, PartitionId, Scan, ScanDetail, ScanPage, ScanSpan, ScanView, ScannedRow, SnapshotId,
 };
@@ -26,9 +27,12 @@ pub(crate) fn decode_step<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Invali
 impl From<Scan> for pb::Scan {
     fn from(scan: Scan) -> Self {
         let detail = match scan.detail {
-            ScanDetail::Rows => Detail::Rows,
-            ScanDetail::Keys => Detail::Keys,
+            ScanDetail::Rows if scan.query.is_empty() => Detail::Rows,
+            ScanDetail::Keys if scan.query.is_empty() => Detail::Keys,
+            ScanDetail::Rows => Detail::QueryRows,
+            ScanDetail::Keys => Detail::QueryKeys,
             ScanDetail::Count => Detail::Count,
+            ScanDetail::Totals => Detail::Totals,
         };
         let view = match scan.view {
             ScanView::NewSnapshot => Some(View::NewSnapshot(Unit {})),
@@ -60,6 +64,7 @@ impl From<Scan> for pb::Scan {
             detail: detail.into(),
             view,
             lease_ms: scan.lease.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX),
+            query: (!scan.query.is_empty()).then(|| Box::new(scan.query.into())),
         }
     }
 }
@@ -78,10 +83,16 @@ impl TryFrom<pb::Scan> for Scan {
             }
             scan.view = snapshot.map(|id| View::Snapshot(id.0));
         }
+        let query = Query::try_from(scan.query.map(|it| *it).unwrap_or_default())?;
         let detail = match required(Detail::try_from(scan.detail).ok(), "a scan's detail")? {
-            Detail::Rows => ScanDetail::Rows,
-            Detail::Keys => ScanDetail::Keys,
+            Detail::Rows | Detail::Keys | Detail::Count if !query.is_empty() => {
+                let why = "a scan with a query must ask for the query's rows, keys or totals";
+                return Err(Invalid::Malformed(why.into()));
+            }
+            Detail::Rows | Detail::QueryRows => ScanDetail::Rows,
+            Detail::Keys | Detail::QueryKeys => ScanDetail::Keys,
             Detail::Count => ScanDetail::Count,
+            Detail::Totals => ScanDetail::Totals,
         };
         let view = match scan.view {
             Some(View::NewSnapshot(_)) => ScanView::NewSnapshot,
@@ -111,6 +122,7 @@ impl TryFrom<pb::Scan> for Scan {
             detail,
             view,
             lease: Duration::from_millis(scan.lease_ms.into()),
+            query,
         };
         digest.map_or(Ok(()), |digest| scan.check_digest(digest))?;
         Ok(scan)
@@ -162,6 +174,8 @@ impl From<ScanPage> for pb::ScanPage {
             done: page.is_done,
             expiries_in_doubt: page.are_expiries_in_doubt,
             snapshot: page.snapshot.map(|id| id.0),
+            totals: page.totals.map(Into::into),
+            restarted: page.is_restarted,
         }
     }
 }
@@ -192,6 +206,8 @@ impl TryFrom<pb::ScanPage> for ScanPage {
             are_expiries_in_doubt: expiries_in_doubt,
             snapshot: snapshot.map(SnapshotId),
             is_renewal_due: false,
+            totals: page.totals.map(TryInto::try_into).transpose()?,
+            is_restarted: page.restarted,
         })
     }
 }

@@ -97,6 +97,12 @@ fn calls() -> Vec<Call> {
             detail: kore_model::ScanDetail::Keys,
             view: kore_model::ScanView::Snapshot(SnapshotId(7)),
             lease: Duration::from_secs(30),
+            query: kore_model::query::Query {
+                filter: vec!["/a <= 1".parse().unwrap()],
+                select: vec!["/b".into()],
+                sums: vec!["/c".into()],
+                index: Some("i".into()),
+            },
             ..kore_model::Scan::new("t").with_prefix("p").routed_by("m")
         })),
         Request::Batch(batch.clone().with_id(routed)),
@@ -171,6 +177,12 @@ fn responses() -> Vec<CallResponse> {
         are_expiries_in_doubt: true,
         snapshot: Some(SnapshotId(0)),
         is_renewal_due: false,
+        totals: Some(kore_model::query::Totals {
+            rows: 3,
+            left_out: 2,
+            sums: vec![kore_model::query::Sum { total: "-0.5".parse().unwrap(), left_out: 1 }],
+        }),
+        is_restarted: true,
     };
     let successes = [
         Response::Scanned(page.into()),

@@ -119,6 +119,7 @@ impl Hostile<'_> {
                 ScanView::Live,
             ])?,
             lease: Duration::from_millis(self.number()?),
+            query: Default::default(),
         })
     }
 

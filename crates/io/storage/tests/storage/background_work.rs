@@ -44,8 +44,11 @@ fn visits(store: &EventStore, work: impl FnOnce()) -> u64 {
 fn a_removal_visits_only_the_logs_that_it_removes() {
     let store = settled();
     assert_eq!(visits(&store, || store.remove(StreamId(1), PartitionId(0))), 0);
-    assert_eq!(visits(&store, || store.remove_streams(|id| id == StreamId(2))), PARTITIONS.into());
-    assert_eq!(visits(&store, || store.remove_partition(PartitionId(1))), (STREAMS - 1).into());
+    assert_eq!(
+        visits(&store, || store.remove_streams(|id| id == StreamId(2))),
+        u64::from(PARTITIONS)
+    );
+    assert_eq!(visits(&store, || store.remove_partition(PartitionId(1))), u64::from(STREAMS - 1));
     let ends = [(1, 0), (2, 7), (9, 1), (9, 7)]
         .map(|(stream, partition)| store.end(StreamId(stream), PartitionId(partition)).0);
     assert_eq!(ends, [0, 0, 0, 1]);
