@@ -34,7 +34,10 @@ The others are argued.
 - At first the agreed lead was not saved. A process that restarted in a tie took its own pause for a lead, and the cluster waited for an operator. It is now in the log beside the time, and 2,000 runs with restarts all end by themselves.
 - A machine that booted in a tie of under a second copied the first time that it heard, and so decided the tie. We had only argued that. With a monotonic clock that jumped by 0.3 to 0.9 s, keys ended early by as much in a quarter of the model's runs.
   A node that lacks the time now waits to hear all its neighbours, for at most half a second. Its own wall clock then decides. That also ended the keys that were shown late, which the model had excused.
-- **Left:** a clock that jumps is believed while no other that knows the time is heard. The model shows that in 6 of 120 runs where the jump of 5 s makes the leader forget its other peer, and the third machine boots within 100 ms. The guarantees state it.
+- We argued that this wait is over too soon for a node that hears nobody at first. It is not: it counts from the first peer heard, and a story now shows that.
+- A jump of 5 s makes a leader forget its peer's reading. If the third machine booted just then, its heartbeat passed for a vote, though it had no time, and overruled the follower that objected. Keys ended early in 6 of 120 runs.
+  Our first guess was that a follower with no time must check nothing, and it left 17 of 1,200. Now a vote counts only if some peer in it knows the time, which leaves none.
+- **Left:** a clock that jumps is believed while no other that knows the time can be heard. The guarantees state it.
 
 ## The model
 

@@ -57,7 +57,7 @@ pub struct ClusterClock {
     ties: Ties,
     /// Whether the time rests on one machine that may have been paused while the others were off.
     may_lag: bool,
-    /// When the clocks were first compared.
+    /// When the clocks were first compared, which takes a peer unless we have none.
     began: Option<Instant>,
     /// When we got a time, if this disk had never known one.
     learnt: Option<Instant>,
@@ -239,6 +239,9 @@ impl ClusterClock {
         let jumped = |last: NodeTime| {
             if last.shows_a_pause(heard.wall, now) { Some(now) } else { last.jumped }
         };
+        // A peer that has yet to get the time casts no vote, so it overrules no follower.
+        let has_voted = heard.voters == 1 || heard.times().any(|it| it.source >= Source::Copy);
+        let voted_before = self.last.map_or(Instant(0), |it| it.voted_since);
         self.last = Some(NodeTime {
             ours,
             walls,
@@ -247,6 +250,7 @@ impl ClusterClock {
             woke: self.woke,
             is_apart: self.companions.are_partial(),
             heard_since: heard.since(),
+            voted_since: if has_voted { heard.since() } else { voted_before },
             own_wall,
             is_synchronised: heard.wall.1,
             jumped: self.last.and_then(jumped),

@@ -28,6 +28,8 @@ pub struct NodeTime {
     pub(crate) is_apart: bool,
     /// Each peer that we hear has told us its time since this instant.
     pub(crate) heard_since: Instant,
+    /// The same, for the last vote in which some peer knew the time.
+    pub(crate) voted_since: Instant,
     /// Our own wall clock, whether it is synchronised, and when it last showed a sign of a pause.
     pub(crate) own_wall: ClockReading,
     pub(crate) is_synchronised: bool,
@@ -48,6 +50,7 @@ impl NodeTime {
             woke: Timestamp::default(),
             is_apart: false,
             heard_since: now,
+            voted_since: now,
             own_wall,
             is_synchronised: false,
             jumped: None,
@@ -112,7 +115,7 @@ impl NodeTime {
                 || self.is_ahead(it, since)
                 || it.is_in_doubt && !self.is_in_doubt()
         };
-        self.heard_since < since && theirs.is_none_or(objects)
+        self.voted_since < since && theirs.is_none_or(objects)
     }
 
     pub(crate) fn is_behind(&self, theirs: FollowerTime, now: Instant) -> bool {

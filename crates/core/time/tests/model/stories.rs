@@ -141,10 +141,26 @@ fn two_nodes_that_would_each_win_their_tie_do_not_serve_by_two_times() {
 
 #[test]
 fn a_machine_that_boots_in_a_tie_does_not_decide_it_for_a_clock_that_has_jumped() {
-    for (gain_ms, then_ms) in [(300, 2000), (900, 0), (1500, 0)] {
+    for (gain_ms, then_ms) in [(300, 2000), (900, 0), (1500, 0), (5000, 0), (5000, 100)] {
         play(
             Faults::Any,
             &[(Set(Off), &[2], 4000), (Gain(gain_ms), &[0], then_ms), (Heal, &[2], 3000)],
+        );
+    }
+}
+
+#[test]
+fn a_machine_that_hears_nobody_as_it_boots_does_not_decide_a_tie_either() {
+    for gain_ms in [300, 900] {
+        play(
+            Faults::Any,
+            &[
+                (Set(Off), &[2], 4000),
+                (Isolate, &[2], 0),
+                (Wake, &[2], 2000),
+                (Gain(gain_ms), &[0], 1000),
+                (Heal, &[2], 3000),
+            ],
         );
     }
 }
