@@ -29,6 +29,8 @@ use crate::{
 const STAGE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// More would not end the longest stage sooner.
 const CORES_MAX: usize = 32;
+/// How much of a failed stage's log is printed again, before the summary.
+const FAILURE_LINES: usize = 20;
 const LOGS: &str = "target/stages";
 
 /// Earlier stages start first, so the longest come as early as they can. Those that mostly wait for
@@ -158,7 +160,7 @@ fn run_stages(sh: &Shell, scratch: &Scratch, mut schedule: Schedule) -> Result<(
         let (stage, from, status) = endings.recv()?;
         let has_passed = status.as_ref().is_ok_and(|it| it.success());
         schedule.finish(stage, has_passed);
-        failed.extend((!has_passed).then_some(stage.name));
+        failed.extend((!has_passed).then_some(stage));
 
         io::copy(&mut File::open(log_of(stage))?, &mut io::stdout())?;
         let verdict = match status {
@@ -174,7 +176,16 @@ fn run_stages(sh: &Shell, scratch: &Scratch, mut schedule: Schedule) -> Result<(
     for stage in schedule.waiting() {
         summary += &format!("stage {:<12} SKIPPED, as a stage that it needs failed\n", stage.name);
     }
+    // A CI service may keep only the end of the output.
+    for stage in &failed {
+        let log = String::from_utf8_lossy(&sh.read_binary_file(log_of(stage))?).into_owned();
+        let lines = Vec::from_iter(log.lines().filter(|it| !it.contains(" ok")));
+        let last = &lines[lines.len().saturating_sub(FAILURE_LINES)..];
+        eprintln!("\nthe end of {LOGS}/{}.log, without what passed:", stage.name);
+        last.iter().for_each(|line| eprintln!("{line:.400}"));
+    }
     eprint!("\n{summary}");
+    let failed = Vec::from_iter(failed.iter().map(|stage| stage.name));
     ensure!(failed.is_empty(), "these stages failed: {}", failed.join(", "));
     Ok(())
 }
