@@ -64,13 +64,17 @@ pub async fn pass_tombstone(
     let alter = |it| {
         kore.alter_stream(topic, StreamChange { retention: Some(it), ..StreamChange::default() })
     };
+    // A replica that has not compacted when the lags grow would hold the purge back for an hour.
     let await_offsets = |expected: &'static [u64]| {
         wait::until(async move || {
-            let page = kore.fetch(Fetch::new(topic, ONLY, Start::OLDEST)).await?;
-            let found = page.records().map(|it| it.map(|it| it.offset.0));
-            let mut found = found.collect::<Result<Vec<_>, _>>()?;
-            found.retain(|&it| it < 4);
-            ensure!(found == expected, "it has the offsets {found:?}");
+            for node in Vec::from_iter(kore.map().nodes().map(|it| it.0)) {
+                let page = kore.fetch_from(node, Fetch::new(topic, ONLY, Start::OLDEST)).await;
+                let page = page.context("a replica is away")??;
+                let found = page.records().map(|it| it.map(|it| it.offset.0));
+                let mut found = found.collect::<Result<Vec<_>, _>>()?;
+                found.retain(|&it| it < 4);
+                ensure!(found == expected, "node {node} has the offsets {found:?}");
+            }
             Ok(())
         })
     };
