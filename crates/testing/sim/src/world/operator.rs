@@ -5,6 +5,8 @@
 //!   If a move makes the replica wait even then, the operator gives the member up with `recover`.
 //! - The control group's only voter cannot rule out that the group has grown.
 //!
+//! A group's only replica needs `recover` if it came with a move, and a trusted disk has forgotten its whole log.
+//!
 //! The wait for the time needs `kore cluster accept-clocks`, unless the clocks are perfect.
 //!
 //! The history is still judged in full afterwards. No other wait gets any help.
@@ -13,6 +15,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_control::GroupId;
+use kore_model::LogIndex;
 use kore_node::LocalReplicaStatus;
 use tracing::info;
 
@@ -44,7 +47,9 @@ impl World {
         }
         self.wait_unaided()?;
         let lost = BTreeSet::from_iter(self.cluster.lost_disks());
-        if !lost.is_empty() && self.cluster.hosts().any(|host| self.waits_for_an_operator(host)) {
+        if (!lost.is_empty() && self.cluster.hosts().any(|host| self.waits_for_an_operator(host)))
+            || self.has_lost_an_only_log()
+        {
             info!("the operator gives up {lost:?}");
             lost_majority::recover(self, &lost)?;
         }
@@ -74,6 +79,19 @@ impl World {
             self.run_for(POLL)?;
         }
         Ok(())
+    }
+
+    /// Trust does not cover such a replica, which cannot know the membership. Its status asks for `recover`.
+    fn has_lost_an_only_log(&mut self) -> bool {
+        let World { cluster, .. } = self;
+        let map = cluster.map().clone();
+        let is_lost = |replica: LocalReplicaStatus| {
+            let placement = map.placement(replica.group);
+            placement.is_some_and(|it| it.moves > 0 && it.holders().count() == 1)
+                && replica.last_index == LogIndex(0)
+                && replica.recovery.has_lost_majority
+        };
+        cluster.has_lost_writes && cluster.hosts().flat_map(|it| cluster.status(it)).any(is_lost)
     }
 
     fn wait_unaided(&mut self) -> Judgement {

@@ -3,8 +3,8 @@
 //! The sockets are modelled: a feed's page takes a while, and is lost with its connection. A relay and a
 //! feed's replica each ask the leader as the server does, with a linearizable read.
 //!
-//! A reader must get exactly the events that were published, in order, and none from before the epoch that
-//! it was confirmed in. The readers go on through a recovery.
+//! A reader must get exactly the events that were published, in order, and none that the epoch which it was
+//! confirmed in has lost. The readers go on through a recovery.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use kore_fanout::{
 };
 use kore_model::{EventLogId, Instant, NodeId, Offset, Response, StreamPartition, Term};
 use kore_node::{Caller, Incarnation, Job, LinkReport, epoch_of_term};
+use kore_records::Record;
 use kore_storage::ReadMiss;
 use kore_wire::Page;
 use tracing::debug;
@@ -40,7 +41,7 @@ pub(crate) struct Relays {
     nodes: BTreeMap<HostId, RelayNode>,
     /// The questions to leaders, each with the end that it was answered.
     answers: BTreeMap<Caller, Option<Offset>>,
-    /// The latest epoch in which a feed has read each record, by its log, offset and value.
+    /// The latest epoch that was known to have each record as a feed read it, by its log, offset and value.
     epochs: BTreeMap<(EventLogId, Offset, Option<Bytes>), u64>,
     /// Whether readers are no longer replaced.
     is_finishing: bool,
@@ -145,6 +146,20 @@ impl World {
 
     fn epoch_stored(&self, host: HostId, log: EventLogId) -> Option<u64> {
         Some(epoch_of_term(Term(self.cluster.events_of(host)?.first_term(log.partition))))
+    }
+
+    /// The latest epoch after `stored` whose leader has this very record. A store bears an earlier epoch's
+    /// name while it takes the last entries from before the gap, which the new leader has committed.
+    fn later_epoch_with(&self, log: EventLogId, record: &Record, stored: u64) -> Option<u64> {
+        let epoch_with_record = |host| {
+            let epoch = self.epoch_led(host, log).filter(|&it| it > stored)?;
+            let store = self.cluster.events_of(host)?;
+            let page = store.read(log.stream, log.partition, record.offset, 1).ok()?.ok()?;
+            let mut records = kore_records::decode(page.record_batches.concat().into()).flatten();
+            let is_in_epoch = self.epoch_stored(host, log) == Some(epoch);
+            (is_in_epoch && records.any(|it| it == *record)).then_some(epoch)
+        };
+        self.cluster.leaders_of(log.partition).into_iter().filter_map(epoch_with_record).max()
     }
 
     fn knows_stream(&self, host: HostId, log: EventLogId) -> bool {
@@ -395,6 +410,7 @@ impl Relays {
         match self.read(world, *source, log, *cursor) {
             Ok(page) if page.next > page.first => {
                 for record in kore_records::decode(page.batches.clone()).flatten() {
+                    let epoch = world.later_epoch_with(log, &record, epoch).unwrap_or(epoch);
                     let latest =
                         self.epochs.entry((log, record.offset, record.event.value)).or_default();
                     *latest = epoch.max(*latest);
