@@ -10,6 +10,7 @@
 //! - A node's transfers share one window, and those that a commit waits for take it all.
 //! - The sender's file grows with the group's writes, so a transfer must outrun those. It may
 //!   always fetch twice what is committed meanwhile, and only the rest counts against the node's rate.
+//!   What it fetches ahead of that rate is owed to the writes, so it leaves the throttle no debt.
 //! - A sender that sends nothing is replaced, whatever it answers.
 //! - A sender that is near its disk limit may replace its file. If we come back to it after trying the
 //!   others, we ask it to keep the file. That holds up writes,
@@ -88,6 +89,9 @@ pub(super) struct SnapshotTransfer {
     next_request_at: Instant,
     /// The bytes that may be fetched whatever the throttle says.
     earned: usize,
+    /// Whether the last request passed the throttle only for those, and how many more such requests brought.
+    is_ahead_of_rate: bool,
+    owed: usize,
     /// The window that the chunks since the last loss have earned.
     window: usize,
     /// Whether the sender has answered since the last request.
@@ -168,6 +172,8 @@ impl SnapshotTransfer {
             last_heard: now,
             next_request_at: now,
             earned: 0,
+            is_ahead_of_rate: false,
+            owed: 0,
             window: 0,
             is_answered: false,
             early: BTreeMap::new(),
@@ -179,7 +185,9 @@ impl SnapshotTransfer {
     /// Notes that the Raft group has committed an entry of this size.
     pub fn note_committed(&mut self, bytes: usize, cx: &Context) {
         let unused_max = EARNED_SLICES_MAX * cx.state.config.slice_bytes;
-        self.earned = self.earned.min(unused_max) + EARNED_PER_BYTE * bytes;
+        let repaid = self.owed.min(EARNED_PER_BYTE * bytes);
+        self.owed -= repaid;
+        self.earned = self.earned.min(unused_max) + EARNED_PER_BYTE * bytes - repaid;
         self.gained -= if self.cursor.is_some() { bytes as isize } else { 0 };
     }
 
@@ -241,6 +249,7 @@ impl SnapshotTransfer {
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.next_request_at) {
             self.next_request_at = now + RESEND_TIMEOUT;
+            self.is_ahead_of_rate = now < throttle.clear_at;
             let rewinds = !std::mem::take(&mut self.is_answered);
             // A group that is written fast needs more than its share to outrun the writes.
             let allowed = throttle.window_share(is_needed, cx) + self.earned / 2;
@@ -365,12 +374,19 @@ impl SnapshotTransfer {
         self.fetched += bytes;
         self.gained += bytes as isize;
         self.window += 2 * bytes;
-        throttle.charge(bytes.saturating_sub(self.earned), cx);
-        self.earned = self.earned.saturating_sub(bytes);
+        self.pay_for(bytes, throttle, cx);
         cx.state.transfer_stats.bytes += bytes as u64;
         cx.effects.push(Effect::SnapshotReceived(bytes));
         self.loader.load(block).expect("a peer saved it, and checked it");
         self.loader.index()
+    }
+
+    fn pay_for(&mut self, bytes: usize, throttle: &mut TransferThrottle, cx: &Context) {
+        match bytes.saturating_sub(self.earned) {
+            excess if self.is_ahead_of_rate => self.owed += excess,
+            excess => throttle.charge(excess, cx),
+        }
+        self.earned = self.earned.saturating_sub(bytes);
     }
 
     /// Keeps a later chunk of the file that we are loading, as far as a window holds them.
@@ -451,6 +467,28 @@ mod tests {
             transfer.note_committed(bytes, cx);
             transfer.request_chunks(LogId::default(), None, usize::MAX, false, &throttle, cx);
             assert_eq!(!cx.effects.is_empty(), asks, "after {bytes} bytes");
+        }
+    }
+
+    /// A request that has earned one slice brings a block of many.
+    #[test]
+    fn bytes_fetched_ahead_of_the_rate_are_owed_to_the_writes_and_not_to_the_throttle() {
+        let state = &mut worker_state(WorkerId(1));
+        state.config.slice_bytes = 10;
+        let cx = &mut Context { now: NOW, state, effects: &mut Vec::new() };
+        let mut transfer = SnapshotTransfer {
+            sender: Some(NodeId(2)),
+            ..SnapshotTransfer::new(RaftGroupId(0), cx)
+        };
+        let clear_at = NOW.instant + Duration::from_secs(1);
+        let mut throttle = TransferThrottle { clear_at, ..TransferThrottle::default() };
+        transfer.note_committed(5, cx);
+        transfer.request_chunks(LogId::default(), None, usize::MAX, false, &throttle, cx);
+        transfer.pay_for(1000, &mut throttle, cx);
+        assert_eq!(throttle.clear_at, clear_at);
+        for (bytes, earned) in [(495, 0), (5, 10)] {
+            transfer.note_committed(bytes, cx);
+            assert_eq!(transfer.earned, earned);
         }
     }
 

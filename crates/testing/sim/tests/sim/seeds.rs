@@ -117,9 +117,16 @@ fn a_fixed_set_passes_with_a_tier_whose_store_fails() {
 
 #[test]
 fn every_seed_that_ever_failed_passes() {
-    let lines = include_str!("failed-seeds.txt").par_lines().filter(|line| !line.starts_with('#'));
-    let seeds = lines.flat_map_iter(str::split_whitespace).map(|it| it.parse().expect("a seed"));
-    pass("", seeds, kore_sim::run);
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds_with = |flag: &str| {
+        let rests = lines.clone().filter_map(|line| line.strip_prefix(flag));
+        let seeds = rests.filter(|it| !it.starts_with('-')).flat_map(str::split_whitespace);
+        Vec::from_iter(seeds.map(|it| it.parse::<u64>().expect("a seed")))
+    };
+    let relays = Features { relays: true, ..Features::default() };
+    pass("", seeds_with(""), kore_sim::run);
+    pass("--mixed", seeds_with("--mixed"), kore_sim::run_mixed);
+    pass("--relays", seeds_with("--relays"), |seed, trace| kore_sim::run_with(relays, seed, trace));
 }
 
 #[test]
