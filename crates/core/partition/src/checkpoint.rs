@@ -166,6 +166,7 @@ pub struct CheckpointLoader {
     fenced_for: Vec<kore_model::PromotionId>,
     fence_passes_reads: bool,
     delays: DeletionDelays,
+    former_history: Vec<u8>,
     /// See [`Item::ExactFrom`].
     exact_from: LogIndex,
     is_complete: bool,
@@ -365,6 +366,7 @@ impl CheckpointLoader {
             fenced_for: Vec::new(),
             fence_passes_reads: false,
             delays: DeletionDelays::default(),
+            former_history: Vec::new(),
             exact_from: LogIndex(0),
             is_complete: true,
         }
@@ -433,7 +435,7 @@ impl CheckpointLoader {
                 }
                 Item::EpochStarts(starts) => self.state.epoch_starts = starts,
                 Item::NextOffsets(offsets) => self.next_offsets = offsets,
-                Item::FormerHistory(history) => self.state.set_former_history(history.into()),
+                Item::FormerHistory(history) => self.former_history = history.into(),
                 Item::Reservations(all) => self.reservations = all,
                 Item::Timeline(timeline) => self.state.timeline = Some(timeline),
                 Item::IdsGivenUp(over) => self.state.request_ids.given_up_over = Some(over),
@@ -471,9 +473,7 @@ impl CheckpointLoader {
         let mut tables = take(&mut state.tables);
         let rows = |id| (id, tables.remove(&id).unwrap_or_else(|| Table::new(state.layout)));
         state.tables = end.tables.into_iter().map(rows).collect();
-        if end.index > LogIndex(0) {
-            state.former_history.clear();
-        }
+        state.former_history = take(&mut self.former_history);
         (state.index, state.term) = (end.index, end.term);
         (state.time_bounds, state.position) = (end.time_bounds, end.position);
         self.next_offsets.extend(of_first_partition(state.id, end.next_offsets));

@@ -110,7 +110,6 @@ impl RaftGroupState {
             self.position.0 = self.position.0.max(term.0);
             self.note_epoch_start();
         }
-        self.former_history.clear();
         (self.index, self.term) = (self.index.next(), term);
     }
 

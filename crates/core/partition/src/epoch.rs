@@ -30,8 +30,8 @@ impl RaftGroupState {
         &self.epoch_starts
     }
 
-    /// Which history the stored events of an empty state are from, or no bytes. The Raft group does
-    /// not interpret it. Its first entry clears it.
+    /// What a replica that has started over knows of the history that it left, or no bytes. The Raft
+    /// group does not interpret it.
     pub fn former_history(&self) -> &[u8] {
         &self.former_history
     }

@@ -59,6 +59,14 @@ impl TermHistory {
         Self(earlier.chain([(entry.term, entry.index)]).collect())
     }
 
+    /// The history up to the last entry that both are known to have.
+    pub fn shared_with(&self, other: &Self) -> Self {
+        let in_both = |(&term, &ours): (&u64, &u64)| {
+            Some(LogId { term, index: ours.min(*other.0.get(&term)?) }).filter(|it| it.index > 0)
+        };
+        self.0.iter().rev().find_map(in_both).map(|it| self.up_to(it)).unwrap_or_default()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

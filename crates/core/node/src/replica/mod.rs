@@ -254,7 +254,7 @@ impl RaftGroup {
 
     /// Handles a message from another replica of the group.
     pub fn receive(&mut self, from: NodeId, message: Message, cx: &mut Context) {
-        if self.check_divergence(&message) {
+        if self.check_divergence(&message, None) {
             return;
         }
         self.check_leaders_memory(&message);

@@ -36,8 +36,6 @@ pub(super) struct Applier {
     is_epoch_unnamed: bool,
     /// The term in which the state was last given its term history.
     recorded_term: Term,
-    /// Where the terms ended that the state left during replay, which its own history lacks.
-    pub replayed_terms: TermHistory,
     publishing: PublishingLogs,
 }
 
@@ -53,7 +51,6 @@ impl Applier {
             adopted: None,
             is_epoch_unnamed: false,
             recorded_term: Term(0),
-            replayed_terms: TermHistory::default(),
             publishing: PublishingLogs::default(),
         }
     }
@@ -102,10 +99,10 @@ impl Applier {
             self.drop_backlog_through(LogIndex::MAX);
         }
         if entry.index() == self.state.index().next() {
-            if self.former_gap().is_some() {
+            if self.has_former_events() {
                 self.truncate_events(effects);
             }
-            if self.adopted.take().is_some() || self.former_gap().is_some() {
+            if self.adopted.take().is_some() || self.has_former_events() {
                 self.announce_epoch(self.state.term(), effects);
             }
             if self.current_epoch > self.truncated_epoch.max(epoch(entry.term())) {
@@ -169,12 +166,7 @@ impl Applier {
         self.drop_backlog_through(LogIndex::MAX);
         let has_diverged = self.state.term() < gap.next_term();
         if has_diverged {
-            if self.start_over(gap, empty) {
-                self.leave_epoch(effects);
-            } else {
-                self.truncate_events(effects);
-                self.announce_epoch(Term(0), effects);
-            }
+            self.start_over(gap, &TermHistory::default().up_to(gap.after), empty, effects);
         }
         has_diverged
     }
@@ -214,9 +206,9 @@ impl Applier {
         publishing.end_finished(&state, effects);
         let fresh = Self { current_epoch: self.current_epoch, publishing, ..Self::new(state) };
         let backlog = std::mem::replace(self, fresh).backlog;
-        match self.former_gap() {
-            Some(_) => self.leave_epoch(effects),
-            None => self.announce_epoch(self.state.term(), effects),
+        match self.has_former_events() {
+            true => self.leave_epoch(effects),
+            false => self.announce_epoch(self.state.term(), effects),
         }
         for entry in backlog {
             self.apply(&entry, effects, |_, _| {}).expect("a leader wrote it");
@@ -258,6 +250,9 @@ impl Applier {
             && let Some(history) = raft.history_for_state()
         {
             self.recorded_term = term;
+            if self.last_divergence().is_none() {
+                self.state.set_former_history(Vec::new());
+            }
             self.state.set_term_history(history);
             raft.set_epoch_starts(self.state.epoch_starts());
         }

@@ -330,11 +330,11 @@ impl RaftGroupReplica {
                 rare!("a peer's checkpoint was of another history");
                 transfer.try_another(cx);
             }
-            Some(state) => {
+            Some(mut state) => {
                 rare!("a partition was restored from a peer");
                 (self.transfer, self.smaller_state) = (None, None);
                 self.raft.note_loaded_state(&state);
-                self.applier.prepare_for(&state, cx.effects);
+                self.applier.prepare_for(&mut state, cx.effects);
                 self.applier.replace(state, cx.effects);
                 self.checkpoints.invalidate_file();
                 self.own_file_read = None;

@@ -131,6 +131,7 @@ struct RecoveredRaftGroup {
     backup_log: backup_log::BackupLog,
     /// The entries since a discard, for as long as the state from a checkpoint has taken none.
     skipped: Option<Vec<LogEntry>>,
+    deferred: Option<stale_state::DeferredReplay>,
 }
 
 impl RecoveredRaftGroup {
@@ -144,6 +145,7 @@ impl RecoveredRaftGroup {
             salvage: Salvage::default(),
             backup_log: Default::default(),
             skipped: None,
+            deferred: None,
         }
     }
 }
@@ -165,6 +167,7 @@ impl Shard {
             recovered.checkpoint = Some((group_state.index(), bytes));
             let saved = tier::SavedLists::of(&group_state);
             recovered.applier.replace(group_state, effects);
+            recovered.deferred = recovered.applier.last_divergence().map(|_| Default::default());
             saved.announce(effects);
         }
     }
@@ -191,11 +194,8 @@ impl Shard {
             recovered.applier.note_current_term(Term(term));
         }
         let replayed = recovered.log.replay(record, location)?;
-        recovered.replay_entries(replayed.committed, state, effects)?;
-        if let Some((index, _)) = replayed.truncated_at {
-            recovered.applier.drop_backlog_through(index);
-        }
-        Ok(())
+        let truncated_at = replayed.truncated_at.map_or(LogIndex(0), |(index, _)| index);
+        recovered.replay_committed(replayed.committed, truncated_at, state, effects)
     }
 
     pub fn salvage(
@@ -666,8 +666,9 @@ impl Shard {
             // again.
             (true, RaftGroupSlot::Vacant) if self.closing.contains(&id) => {}
             (true, RaftGroupSlot::Vacant) => {
-                let recovered =
+                let mut recovered =
                     recovered.unwrap_or_else(|| RecoveredRaftGroup::empty(id, cx.state));
+                recovered.finish_replay(cx.state, cx.effects);
                 self.replicas.insert(Box::new(RaftGroupReplica::new(recovered, cx)));
             }
             (false, RaftGroupSlot::Vacant) if recovered.is_none() => {}

@@ -112,7 +112,8 @@ impl RaftGroupReplica {
         permits: &mut CheckpointPermits,
         cx: &mut Context,
     ) {
-        if self.listening_raft().is_none_or(|raft| raft.check_divergence(&message)) {
+        let former = self.applier.last_former_entry();
+        if self.listening_raft().is_none_or(|raft| raft.check_divergence(&message, former)) {
             return;
         }
         if let message::Message::History(history) = &message {
@@ -294,8 +295,8 @@ impl RaftGroupReplica {
         self.end_leadership(cx);
     }
 
-    /// Discards the state, the checkpoint and the log of a replica that has diverged, and its events
-    /// unless [some are shared](super::shared_events). Returns whether that is done.
+    /// Discards the state, the checkpoint and the log of a replica that has diverged. Its events stay,
+    /// since [some may be shared](super::shared_events). Returns whether that is done.
     ///
     /// The checkpoint is first replaced with an empty one, and synced. If a crash could bring it
     /// back beside the new log, replay would apply new entries to it.
@@ -313,16 +314,12 @@ impl RaftGroupReplica {
                 cx.state.map.layout(),
                 cx.state.map.settings.id_window,
             );
-            let gap = self.raft.divergence().expect("only a replica that has diverged starts over");
-            self.applier.start_over(gap, empty);
-            self.applier.leave_epoch(cx.effects);
+            let (gap, leaders) = self.raft.divergence().expect("it has diverged");
+            self.applier.start_over(*gap, leaders, empty, cx.effects);
             self.checkpoints.begin(&mut self.applier.state, &self.raft, cx);
             return false;
         }
         self.raft.discard_diverged(LogIndex(0), cx);
-        if self.applier.former_gap().is_none() {
-            cx.effects.extend(Effect::discard(self.id(), cx.state.map.layout()));
-        }
         true
     }
 }

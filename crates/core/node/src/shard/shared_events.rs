@@ -3,13 +3,15 @@
 //! If it has the last entry before its leader's gap, then both histories are the same up to there.
 //! The leader's state says at which offsets that was ([`EpochStart`]).
 //!
-//! - A replica that starts over leaves its events in place, and its empty checkpoint names the gap
-//!   and the terms before it. Nobody reads them until a snapshot says which to keep. If the leader's
-//!   log has every entry, it has every event too, and the first entry drops them all.
+//! - A replica that starts over leaves its events in place, and its empty checkpoint names the entries
+//!   that both it and its leader have. Nobody reads the events until a snapshot says which to keep. If
+//!   the leader's log has every entry, it has every event too, and the first entry drops them all.
+//! - It starts over again for a leader that lacks one of those entries. So no other history's event
+//!   takes the place of one that the checkpoint names.
 //! - A replica that is leaving the group gets the offsets with the leader's history, even if it is
 //!   starting over.
 
-use kore_model::Term;
+use kore_model::{LogIndex, Term};
 use kore_partition::{EpochStart, RaftGroupState, rare};
 
 use super::applier::Applier;
@@ -17,26 +19,41 @@ use crate::Effect;
 use crate::record::{EpochGap, LogId, TermHistory};
 
 impl Applier {
-    /// Replaces a state that has diverged at `gap` with an empty one. Returns whether the stored
-    /// events are to stay.
-    pub fn start_over(&mut self, gap: EpochGap, mut empty: RaftGroupState) -> bool {
-        let is_shared = self.former_gap() == Some(gap) || self.has_applied(gap.after);
-        if is_shared {
-            let former = (gap, self.history_of_events().up_to(gap.after));
-            empty.set_former_history(postcard::to_stdvec(&former).expect("memory has no limit"));
-        }
+    /// Replaces a state that has diverged at `gap`, from a log with these terms, with an empty one.
+    pub fn start_over(
+        &mut self,
+        gap: EpochGap,
+        leaders: &TermHistory,
+        mut empty: RaftGroupState,
+        effects: &mut Vec<Effect>,
+    ) {
+        let latest = self.last_divergence().filter(|it| it.next_term > gap.next_term);
+        let former = (latest.unwrap_or(gap), self.history_of_events().shared_with(leaders));
+        empty.set_former_history(postcard::to_stdvec(&former).expect("memory has no limit"));
         self.replace_with_empty(empty);
-        is_shared
+        self.leave_epoch(effects);
     }
 
-    /// The gap at which the state diverged, if it is still empty and has left its events in place.
-    pub fn former_gap(&self) -> Option<EpochGap> {
-        postcard::from_bytes(self.state.former_history()).ok()
+    /// The gap at which the replica started over, until its state is past all that it then discarded.
+    pub fn last_divergence(&self) -> Option<EpochGap> {
+        let gap = postcard::from_bytes(self.state.former_history()).ok();
+        gap.filter(|it: &EpochGap| self.state.term() < it.next_term())
+    }
+
+    /// Whether the state is still empty, and has left its former events in place.
+    pub fn has_former_events(&self) -> bool {
+        self.state.index() == LogIndex(0) && self.last_divergence().is_some()
+    }
+
+    /// The last entry of which the empty state has left the events in place.
+    pub fn last_former_entry(&self) -> Option<LogId> {
+        self.has_former_events().then(|| self.history_of_events().last_entries().last())?
     }
 
     /// Drops the stored events that may not be in the history of a snapshot that is to be installed.
-    pub fn prepare_for(&mut self, snapshot: &RaftGroupState, effects: &mut Vec<Effect>) {
-        if self.former_gap().is_none() {
+    pub fn prepare_for(&mut self, snapshot: &mut RaftGroupState, effects: &mut Vec<Effect>) {
+        snapshot.set_former_history(self.state.former_history().into());
+        if !self.has_former_events() {
             return self.enter_term(snapshot.term(), effects);
         }
         // The leader may have committed nothing since the gap, and then all of its snapshot is shared.
@@ -59,8 +76,7 @@ impl Applier {
     ) {
         let state = self.last_applied();
         // Every history continues from the empty state of a replica that is starting over.
-        let former = self.former_gap().map(|gap| gap.after);
-        if let Some(term) = history.continues_from(state).filter(|_| former.is_none()) {
+        if let Some(term) = history.continues_from(state).filter(|_| !self.has_former_events()) {
             return self.adopt_epoch(term, None, effects);
         }
         let first: Option<Term> = history.gaps().last().map(EpochGap::next_term);
@@ -77,14 +93,14 @@ impl Applier {
 
     /// The entries that the stored events are known to come from.
     fn history_of_events(&self) -> TermHistory {
-        // The empty checkpoint of an earlier release has only the gap.
-        let (last, recorded) = match postcard::take_from_bytes(self.state.former_history()) {
-            Ok((EpochGap { after, .. }, terms)) => (after, terms),
-            Err(_) => (self.last_applied(), self.state.term_history()),
-        };
-        let mut history: TermHistory = postcard::from_bytes(recorded).unwrap_or_default();
-        history.merge(&self.replayed_terms);
-        history.note(last);
+        let decode = |terms| postcard::from_bytes::<TermHistory>(terms);
+        let former = postcard::take_from_bytes::<EpochGap>(self.state.former_history());
+        if let Some((gap, terms)) = former.ok().filter(|_| self.has_former_events()) {
+            // The empty checkpoint of an earlier release has only the gap.
+            return decode(terms).unwrap_or_else(|_| TermHistory::default().up_to(gap.after));
+        }
+        let mut history = decode(self.state.term_history()).unwrap_or_default();
+        history.note(self.last_applied());
         history
     }
 }

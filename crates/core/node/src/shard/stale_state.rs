@@ -6,6 +6,9 @@
 //! - A state that was built from those entries alone is dropped at the record of the discard.
 //! - A state from a checkpoint stays, because the file may have been written afterwards. It is
 //!   dropped if the new log turns out to have a gap where that state ends.
+//!
+//! A replica that has diverged discards its log too, but empties its checkpoint first. So a checkpoint is
+//! newer than every such record, and no entry from before one may be applied to it.
 
 use kore_model::LogIndex;
 use kore_partition::{RaftGroupState, rare};
@@ -16,10 +19,26 @@ use crate::record::{EpochGap, LogEntry};
 use crate::replica::LogStorage;
 use crate::{Corrupt, Effect};
 
+/// What replay has yet to do to a checkpoint that the replica wrote after it started over. It is void if
+/// the record of a divergence follows.
+#[derive(Default)]
+pub(super) struct DeferredReplay {
+    is_discarded: bool,
+    entries: Vec<LogEntry>,
+    truncated_at: LogIndex,
+}
+
 impl RecoveredRaftGroup {
     /// Takes the record of a discard.
     pub(super) fn replay_discard(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
         (self.log, self.backup_log) = (LogStorage::default(), Default::default());
+        match &mut self.deferred {
+            Some(it) => *it = DeferredReplay { is_discarded: true, ..Default::default() },
+            None => self.discard_state(state, effects),
+        }
+    }
+
+    fn discard_state(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
         self.applier.drop_backlog_through(LogIndex::MAX);
         self.applier.state.set_former_history(Vec::new());
         let has_checkpoint = self.checkpoint.is_some_and(|(index, _)| index > LogIndex(0));
@@ -36,19 +55,42 @@ impl RecoveredRaftGroup {
         state: &WorkerState,
         effects: &mut Vec<Effect>,
     ) {
-        // The checkpoint was emptied before this record, so one that has entries is from afterwards.
-        let last = self.applier.last_applied();
-        let is_saved = self.checkpoint.is_some_and(|(index, _)| index == last.index());
-        if is_saved && last.index > 0 && !gap.contains(last) {
-            return self.applier.drop_backlog_through(LogIndex::MAX);
-        }
-        if self.applier.reset_if_diverged(gap, self.empty_state(state), effects) {
+        if let Some(deferred) = &mut self.deferred {
+            *deferred = DeferredReplay::default();
+        } else if self.applier.reset_if_diverged(gap, self.empty_state(state), effects) {
             (self.checkpoint, self.skipped) = (None, None);
         }
     }
 
-    /// Applies the entries that the log's last record has shown to be committed.
-    pub(super) fn replay_entries(
+    /// Takes the entries that the log's last record has shown to be committed, and where it truncated the log.
+    pub(super) fn replay_committed(
+        &mut self,
+        entries: Vec<LogEntry>,
+        truncated_at: LogIndex,
+        state: &WorkerState,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Corrupt> {
+        if let Some(deferred) = &mut self.deferred {
+            deferred.entries.extend(entries);
+            deferred.truncated_at = deferred.truncated_at.max(truncated_at);
+            return Ok(());
+        }
+        self.replay_entries(entries, state, effects)?;
+        self.applier.drop_backlog_through(truncated_at);
+        Ok(())
+    }
+
+    /// Call it after the log's last record.
+    pub(super) fn finish_replay(&mut self, state: &WorkerState, effects: &mut Vec<Effect>) {
+        let Some(deferred) = self.deferred.take() else { return };
+        if deferred.is_discarded {
+            self.discard_state(state, effects);
+        }
+        self.replay_committed(deferred.entries, deferred.truncated_at, state, effects)
+            .expect("a leader wrote it");
+    }
+
+    fn replay_entries(
         &mut self,
         mut entries: Vec<LogEntry>,
         state: &WorkerState,
@@ -63,9 +105,6 @@ impl RecoveredRaftGroup {
         }
         for entry in entries {
             let before = self.applier.state.index();
-            if entry.term() > self.applier.state.term() {
-                self.applier.replayed_terms.note(self.applier.last_applied());
-            }
             self.applier.apply(&entry, effects, |_, _| {})?;
             self.backup_log.replay(&entry, state);
             self.skipped.take_if(|_| self.applier.state.index() > before);

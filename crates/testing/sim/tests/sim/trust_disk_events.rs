@@ -1,6 +1,7 @@
 //! After `trust-disk`, replicas keep the events that both histories share, and take none of the
 //! lost history's.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use kore_control::{MetadataChange, PlacementChange};
@@ -8,12 +9,12 @@ use kore_model::{Batch, Event, NodeId, PartitionId, Request, RequestId, Response
 use kore_node::LocalReplicaStatus;
 use kore_sim::lost_majority::recover;
 use kore_sim::{
-    CALL_TIMEOUT, Delivery, DiskCopy, FOR_EVER, HostId, Judgement, STREAM, Shape, World,
+    CALL_TIMEOUT, Delivery, DiskCopy, FOR_EVER, HostId, Judgement, Packet, STREAM, Shape, World,
 };
 
 use crate::trusted::{
-    A, A_MOMENT, B, C, GROUP, LARGE_LOG, MANY, SMALL_LOG, epoch, is_blank, leave_c_behind, row,
-    term, trust, world, world_of, write,
+    A, A_MOMENT, B, C, GROUP, LARGE_LOG, MANY, SMALL_LOG, epoch, is_blank, key, leave_c_behind,
+    row, term, trust, world, world_of, write,
 };
 
 /// They must go before any new event takes their offsets, or a consumer would read them meanwhile.
@@ -271,6 +272,121 @@ fn a_replay_of_lost_entries_on_an_early_checkpoint_keeps_the_shared_events() -> 
     Ok(())
 }
 
+/// A's copy ends with two entries that it has not applied, and B's log is cut between them.
+#[test]
+fn a_replay_that_stops_between_an_early_checkpoint_and_the_gap_keeps_the_events() -> Judgement {
+    let log_of_b = Cell::new(None);
+    let copy_with_a_tail = |world: &mut World| {
+        leave_c_behind(world)?;
+        assert_eq!(world.cluster.leaders(GROUP), [A]);
+        world.cluster.network.intercept(|Packet { from, envelope, .. }| {
+            let is_answer = *from == NodeId(2) && envelope.group() == GROUP;
+            if is_answer && !envelope.is_read_index() { Delivery::Drop } else { Delivery::Pass }
+        });
+        begin_write(world)?;
+        log_of_b.set(Some(world.cluster.copy_disk(B)));
+        begin_write(world)?;
+        let a = replica(world, A);
+        assert_eq!(a.applied_index.0 + 2, a.last_index.0, "neither write has committed");
+        world.cluster.network.heal();
+        Ok(world.cluster.copy_disk(A))
+    };
+    let lose = |world: &mut World| {
+        write(world, "lost", MANY)?;
+        world.cluster.put_back_log(B, &log_of_b.take().expect("it has been copied"));
+        Ok(())
+    };
+    early_snapshot(SMALL_LOG, copy_with_a_tail, lose, save_and_restart)
+}
+
+fn begin_write(world: &mut World) -> Judgement {
+    let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
+    let operation = world.history.begin(Request::Batch(Batch::new().with_id(id).put(key(), "")));
+    world.begin_call(0, operation, CALL_TIMEOUT);
+    world.run_for(Duration::from_millis(20))
+}
+
+/// B has no room for its second snapshot, and loses power while its log has the records of both.
+#[test]
+fn a_replica_that_has_diverged_twice_keeps_the_shared_events() -> Judgement {
+    let shape = Shape { log_bytes: SMALL_LOG, segment_bytes: SMALL_LOG, ..Shape::plain(3, 1) };
+    let mut world = world_of(shape, 0)?;
+    let events = leave_c_behind_with_events(&mut world)?;
+    for is_last in [false, true] {
+        let copy = leave_c_behind(&mut world)?;
+        write(&mut world, "lost", 1)?;
+        world.run_for(3 * A_MOMENT)?;
+        world.cluster.kill(B);
+        world.cluster.put_back(A, &copy);
+        [A, C].into_iter().for_each(|host| lose_events(&mut world, host));
+        trust(&mut world, [A, C])?;
+        write(&mut world, "kept", 1)?;
+        world.cluster.start(B);
+        world.cluster.set_at_disk_limit(B, is_last);
+        world.expect("B has started over", |world| is_blank(world, B))?;
+        if !is_last {
+            world.expect("B has caught up", |world| has_caught_up(world, B))?;
+        }
+    }
+    world.run_for(A_MOMENT)?;
+    world.cluster.cut_power(B);
+    world.cluster.start(B);
+    world.cluster.set_at_disk_limit(B, false);
+    expect_events(&mut world, &events)?;
+    world.converge()
+}
+
+/// The operator trusts late copies, then early ones, and then the late ones again. B starts over at the
+/// first, and gets the events of the second without saving the snapshot that they came with.
+#[test]
+fn a_replica_keeps_no_event_of_a_history_that_came_between_two_others() -> Judgement {
+    let mut world = world(3, SMALL_LOG)?;
+    let copy = |world: &mut World, value, count| {
+        write(world, value, count)?;
+        world.run_for(3 * A_MOMENT)?;
+        Judgement::Ok([A, C].map(|host| (host, world.cluster.copy_disk(host))))
+    };
+    let go_back = |world: &mut World, copies: &[(HostId, DiskCopy)], value| {
+        [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+        copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+        trust(world, [A, C])?;
+        write(world, value, MANY)?;
+        world.cluster.start(B);
+        Judgement::Ok(())
+    };
+    let (early, late) = (copy(&mut world, "early", MANY)?, copy(&mut world, "late", 5)?);
+    copy(&mut world, "lost", 5)?;
+
+    go_back(&mut world, &late, "first")?;
+    world.cluster.set_at_disk_limit(B, true);
+    world.expect("B has started over", |world| is_blank(world, B))?;
+    world.run_for(A_MOMENT)?;
+
+    go_back(&mut world, &early, "between")?;
+    world.cluster.set_at_disk_limit(B, false);
+    world.expect("B is restoring", |world| {
+        world.cluster.status(B).iter().any(|it| it.group == GROUP && it.restoring)
+    })?;
+    world.run_for(Duration::from_millis(5))?;
+    world.cluster[B].disk.set_full(true);
+    world.expect("B has the events", |world| events(world, B) == events(world, A))?;
+    world.run_for(10 * A_MOMENT)?;
+    world.cluster.kill(B);
+    world.cluster[B].disk.set_full(false);
+
+    go_back(&mut world, &late, "last")?;
+    world.expect("B has caught up", |world| has_caught_up(world, B))?;
+    world.run_for(10 * A_MOMENT)?;
+    assert!(events(&world, B) == events(&world, A), "B has events of a lost history");
+    world.converge()
+}
+
+fn has_caught_up(world: &mut World, host: HostId) -> bool {
+    let last = replica(world, A).recovery.last_entry;
+    let is_there = |it: &LocalReplicaStatus| !it.restoring && it.recovery.last_entry == last;
+    world.cluster.status(host).iter().any(|it| it.group == GROUP && is_there(it))
+}
+
 fn lose_a_few(world: &mut World) -> Judgement {
     write(world, "lost", 5)
 }
@@ -327,7 +443,6 @@ fn early_snapshot(
     });
     trust(&mut world, [A, C])?;
     world.expect("A leads", |world| world.cluster.leaders(GROUP) == [A])?;
-    world.cluster.kill(C);
 
     // A simulated A fetches any number of events at once, and gives them back. So B's files are the proof.
     let files = |world: &World| {
@@ -338,6 +453,7 @@ fn early_snapshot(
     let has_old_files = |world: &World| files(world).iter().any(|it| before.contains(it));
     world.cluster.start(B);
     world.expect("B has started over", |world| is_blank(world, B))?;
+    world.cluster.kill(C);
     world.expect("B has a snapshot", |world| replica(world, B).keys > 0)?;
     then(&mut world)?;
     assert!(has_old_files(&world), "B dropped all its events at once");

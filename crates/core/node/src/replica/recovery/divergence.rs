@@ -75,20 +75,22 @@ impl RaftGroup {
         self.recovery.diverged.is_some()
     }
 
-    /// The gap at which we have diverged.
-    pub fn divergence(&self) -> Option<EpochGap> {
-        self.recovery.diverged
+    /// The gap at which we have diverged, and the terms of the leader's log.
+    pub fn divergence(&self) -> Option<&(EpochGap, TermHistory)> {
+        self.recovery.diverged.as_ref()
     }
 
-    /// Looks for proof in a leader's message that we have diverged, and returns whether we have.
-    pub fn check_divergence(&mut self, message: &Message) -> bool {
+    /// Looks for proof in a leader's message that we have diverged, and returns whether we have. `former`
+    /// is the last entry whose events we have kept since we started over.
+    pub fn check_divergence(&mut self, message: &Message, former: Option<LogId>) -> bool {
         if let Message::Raft(message) = message
             && !message.term_history.is_empty()
             && message.term >= self.raft.term
             && self.recovery.knows_its_term()
             && !self.has_diverged()
         {
-            self.recovery.diverged = self.find_divergence(&message.term_history, message.term);
+            let gap = self.find_divergence(&message.term_history, message.term, former);
+            self.recovery.diverged = gap.map(|gap| (gap, message.term_history.clone()));
             if self.has_diverged() {
                 self.raft.become_follower(message.term, INVALID_ID);
             }
@@ -99,9 +101,14 @@ impl RaftGroup {
     /// Compares what we have committed with `leaders`, the term history of the leader of `term`.
     /// The gap that is returned ends after all that we must discard, because replay uses it to
     /// decide which checkpoints are void.
-    fn find_divergence(&self, leaders: &TermHistory, term: u64) -> Option<EpochGap> {
+    fn find_divergence(
+        &self,
+        leaders: &TermHistory,
+        term: u64,
+        former: Option<LogId>,
+    ) -> Option<EpochGap> {
         let (index, commit_term) = self.raft.raft_log.commit_info();
-        let held = [LogId { term: commit_term, index }, self.state_log_id];
+        let held = [LogId { term: commit_term, index }, former.unwrap_or(self.state_log_id)];
         let gaps = leaders.gaps();
         let last = *gaps.last()?;
         let breached = gaps.into_iter().find(|gap| held.iter().any(|&entry| gap.contains(entry)));
@@ -174,7 +181,7 @@ impl RaftGroup {
     /// epoch, because we have acknowledged nothing to one.
     pub fn discard_diverged(&mut self, checkpoint_index: LogIndex, cx: &mut Context) {
         rare!("a replica that had diverged started over");
-        let gap = self.recovery.diverged.expect("only a replica that has diverged starts over");
+        let &(gap, _) = self.divergence().expect("only a replica that has diverged starts over");
         warn!(
             "{} went on from a trusted disk after entry {}. This replica had committed other \
              entries, which are lost. It discards its copy, and fetches the new one",

@@ -25,7 +25,7 @@ pub(crate) use self::salvage::Salvage;
 pub(crate) use self::trust::AWAY_TICKS;
 use super::LogStorage;
 use crate::context::Context;
-use crate::record::{EpochGap, LogId};
+use crate::record::{EpochGap, LogId, TermHistory};
 
 /// How far a replica has shown that it keeps its promises.
 pub(super) struct Recovery {
@@ -38,8 +38,8 @@ pub(super) struct Recovery {
     /// The end of our log when voters were last removed. We have sent them nothing later.
     last_before_removal: LogId,
     epoch_starts: Vec<EpochStart>,
-    /// Set once our committed entries are found to differ from a leader's log.
-    diverged: Option<EpochGap>,
+    /// Set once our committed entries are found to differ from a leader's log, which has these terms.
+    diverged: Option<(EpochGap, TermHistory)>,
     /// The term of the last leader that lacked an entry which we have committed in its epoch.
     forgetful_leader: Option<u64>,
     /// See [`LogStorage::is_restored`]. This is as of the start.
