@@ -10,6 +10,7 @@ mod call;
 mod cluster;
 pub mod codec;
 mod destination;
+pub mod detour;
 mod emit;
 mod field;
 pub mod framed;

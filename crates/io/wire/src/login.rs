@@ -28,6 +28,13 @@ pub async fn log_in(
     // Anything longer is not a valid token, and the node also refuses it when it is truncated.
     let token = &token[..token.len().min(BYTES_MAX)];
     socket.write_all(&[&MAGIC[..], &(token.len() as u16).to_be_bytes(), token].concat()).await?;
+    read_response(socket).await
+}
+
+/// Reads what [`respond`] has sent.
+pub async fn read_response(
+    socket: &mut (impl AsyncRead + Unpin),
+) -> io::Result<Result<(), NotAttempted>> {
     let length = socket.read_u32().await? as usize;
     match pb::CallResponse::decode(&read(socket, length).await?[..])?.response {
         None => Ok(Ok(())),

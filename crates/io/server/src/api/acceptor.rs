@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use kore_tls::MaybeTlsStream;
-use kore_wire::{framed, login, pushes};
+use kore_wire::{detour, framed, login, pushes};
 
 use super::ClientAcceptor;
 use crate::security::{PendingLogin, Principal, Protocol};
@@ -16,6 +16,9 @@ use crate::shared::inbox::InboxMessage;
 /// those that clients may have.
 pub(super) type AcceptedSocket =
     (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin, bool);
+
+/// The first bytes of the protocols that log in once for a whole connection.
+const FRAMED: [u8; 3] = [framed::MAGIC[0], pushes::MAGIC[0], detour::MAGIC[0]];
 
 impl ClientAcceptor {
     /// Logs the connection in, and picks its protocol by `first_byte`, which the listener has
@@ -29,8 +32,7 @@ impl ClientAcceptor {
         mut pending: PendingLogin,
         has_room: bool,
     ) -> io::Result<()> {
-        if !has_room && [login::MAGIC[0], framed::MAGIC[0], pushes::MAGIC[0]].contains(&first_byte)
-        {
+        if !has_room && (first_byte == login::MAGIC[0] || FRAMED.contains(&first_byte)) {
             return Ok(());
         }
         let node = &self.api.node;
@@ -40,8 +42,7 @@ impl ClientAcceptor {
             let (user, next) = logged_in.ok_or(ErrorKind::TimedOut)??;
             (principal, first_byte) = (Some(user), next);
         }
-        let is_pipeline = first_byte == framed::MAGIC[0];
-        if !is_pipeline && first_byte != pushes::MAGIC[0] {
+        if !FRAMED.contains(&first_byte) {
             _ = self.grpc.send((socket.into_mio()?, from, pending, has_room)).await;
             return Ok(());
         }
@@ -49,7 +50,7 @@ impl ClientAcceptor {
             node.security.audit_refusal(from, Protocol::Framed, "the caller did not log in");
             return Err(ErrorKind::PermissionDenied.into());
         };
-        if is_pipeline {
+        if first_byte == framed::MAGIC[0] {
             let (shards, elections_sent) = (node.shards(), node.view.elections());
             let shard = &shards[self.admitted.fetch_add(1, Relaxed) % shards.len()];
             shard.post_message(InboxMessage::Client(ClientConnection::new(
@@ -58,6 +59,8 @@ impl ClientAcceptor {
                 elections_sent,
                 &self.api.memory,
             )));
+        } else if first_byte == detour::MAGIC[0] {
+            self.api.runtime.spawn(self.detours.clone().serve(socket.into_mio()?, principal));
         } else {
             self.api
                 .runtime

@@ -17,6 +17,7 @@ mod acceptor;
 mod activity;
 mod backup;
 mod calls;
+mod detours;
 mod dormant_groups;
 mod forwarded;
 mod framed;
@@ -61,6 +62,7 @@ use tower::layer::layer_fn;
 
 use self::acceptor::AcceptedSocket;
 use self::backup::BackupService;
+use self::detours::ClientDetours;
 use self::forwarded::ForwardedRequests;
 pub use self::framed::FramedServer;
 pub use self::groups::GroupService;
@@ -130,6 +132,7 @@ pub struct ClientAcceptor {
     /// Counts framed pipelines, to assign them to the shards round-robin.
     admitted: AtomicUsize,
     grpc: mpsc::Sender<AcceptedSocket>,
+    pub detours: Arc<ClientDetours>,
 }
 
 impl Api {
@@ -205,7 +208,8 @@ impl Api {
                 .await
                 .expect("the service has no settings to fail");
         });
-        ClientAcceptor { api: self, admitted: 0.into(), grpc }
+        let detours = ClientDetours::new(self.node.clone(), &self.memory);
+        ClientAcceptor { api: self, admitted: 0.into(), grpc, detours }
     }
 
     /// Builds gRPC's health service, and reflection in both of the versions that tools ask for.

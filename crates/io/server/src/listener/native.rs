@@ -13,6 +13,7 @@ use kore_budget::LogLimit;
 use kore_control::{ClusterMap, DiskId, NodeKey};
 use kore_tls::MaybeTlsStream;
 use kore_wire::Destination;
+use kore_wire::detour::{self, Nonce};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -158,8 +159,15 @@ impl NativeListener {
     }
 
     /// Completes TLS and checks any [`Destination`]. Returns the stream and the first byte of the
-    /// caller's protocol, which is still unread.
-    async fn open_stream(&self, socket: TcpStream) -> io::Result<Option<(MaybeTlsStream, u8)>> {
+    /// caller's protocol, which is still unread. A connection that claims a detour goes to that.
+    async fn open_stream(&self, mut socket: TcpStream) -> io::Result<Option<(MaybeTlsStream, u8)>> {
+        let mut raw = [0];
+        if socket.peek(&mut raw).await? == 1 && raw[0] == detour::CLAIM {
+            let nonce = Nonce::read_claim(&mut socket).await?;
+            let claimed =
+                self.running.get().map(|(_, clients)| clients.detours.claim(nonce, socket));
+            return claimed.transpose().and(Ok(None));
+        }
         let mut socket = self.security.accept_native(socket).await?;
         let mut first = socket.peek_byte().await?;
         if first == Some(Destination::FIRST_BYTE) {

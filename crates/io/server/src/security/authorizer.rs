@@ -456,7 +456,7 @@ impl Authorizer {
     }
 
     /// What a node sends is its own routine, or was audited where it came in.
-    fn audit_allowed(&self, principal: &Principal, action: impl Display) {
+    pub fn audit_allowed(&self, principal: &Principal, action: impl Display) {
         if let Some((secured, login)) =
             self.checked(principal).filter(|_| principal.user().is_some())
         {

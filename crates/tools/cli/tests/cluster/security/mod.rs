@@ -2,6 +2,7 @@
 
 mod audit;
 mod chosen_ids;
+mod detours;
 mod every_call;
 mod nodes;
 mod quotas;
