@@ -3,6 +3,8 @@
 //! No task owns the dispatcher. A caller or a link takes the lock, steps the dispatcher and
 //! performs its effects, none of which blocks. See `journal/client-cost.md`.
 
+mod detours;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::future::poll_fn;
@@ -17,6 +19,7 @@ use kore_wire::{Fetch, Page};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use self::detours::{SearchesDue, Vias};
 use crate::ClientBuilder;
 use crate::policy::{ClientTask, Dispatcher, Effect, Input, PrefetchDepth};
 use crate::small_map::SmallMap;
@@ -44,6 +47,7 @@ pub struct Driver {
     state: Mutex<State>,
     origin: tokio::time::Instant,
     pub credentials: Arc<ClientCredentials>,
+    vias: Vias,
     weak_self: Weak<Self>,
 }
 
@@ -54,6 +58,7 @@ struct State {
     last_link: LinkId,
     /// The nodes whose links have failed since any node last described the cluster.
     failed: BTreeSet<NodeId>,
+    searches_due: SearchesDue,
     /// How the client first connected. It is taken out while the seeds are being asked again.
     seeds: Option<(ClientBuilder, Vec<String>)>,
     /// The timer's current deadline, and the channel that tells the timer's task of a new one.
@@ -106,6 +111,7 @@ impl Driver {
             links: SmallMap::default(),
             last_link: LinkId(0),
             failed: BTreeSet::new(),
+            searches_due: SearchesDue::new(),
             seeds: None,
             timer: (None, timer),
         };
@@ -114,6 +120,7 @@ impl Driver {
             state: Mutex::new(state),
             origin,
             credentials,
+            vias: Vias::default(),
             weak_self: weak_self.clone(),
         })
         .spawn_timer_task(deadlines)
@@ -126,7 +133,7 @@ impl Driver {
     /// Returns a target that accepts only this member, and no other node that may be at its
     /// address.
     pub fn member(&self, map: &ClusterMap, node: NodeId) -> ConnectTarget {
-        ConnectTarget::member(map, node, self.credentials.clone())
+        ConnectTarget::member(map, node, self.credentials.clone()).through(map, self.via(node))
     }
 
     /// Returns a target that accepts whichever node is at the address.
@@ -216,6 +223,7 @@ impl Driver {
                 (node, self.link(state, node).alter_cluster(correlation_id, request))
             }
             Effect::RefreshMetadata { node, known_version } => {
+                self.seek_detours(state, now);
                 (node, self.link(state, node).refresh_metadata(now, known_version))
             }
             Effect::Disconnect(node) => {

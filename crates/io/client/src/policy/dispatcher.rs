@@ -183,6 +183,10 @@ impl<W> Dispatcher<W> {
         self.router.map()
     }
 
+    pub fn router(&self) -> &Router {
+        &self.router
+    }
+
     pub fn stats(&self) -> ClientStats {
         self.stats
     }

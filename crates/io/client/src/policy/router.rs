@@ -3,6 +3,7 @@
 //! Any of it may be stale. A wrong entry costs a refusal or a wait, but never a wrong result.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
@@ -113,6 +114,12 @@ impl Router {
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.health.get(&node).is_some_and(|health| health.suspect)
+    }
+
+    /// The suspected members that still lead a group, for all that is known.
+    pub fn suspected_leaders(&self) -> BTreeSet<NodeId> {
+        let leaders = self.groups.iter().chain([&self.control]).filter_map(|route| route.leader);
+        leaders.filter(|&it| self.is_suspect(it) && !self.map.is_retired(it)).collect()
     }
 
     pub fn last_heard(&self, node: NodeId) -> Instant {

@@ -116,11 +116,16 @@ impl TailTask {
         for NewSubscription { id, node, role, from } in to_open {
             let (stream, stream_id) = (self.name.clone(), Some(self.stream.id));
             let request = TailRequest { stream, stream_id, from, decoded: false, role };
+            let way_changed = self.client.driver.way_changed(node);
             let (target, events) = (self.client.driver.member(&map, node), events.clone());
             let stall_timeout =
                 (role == TailRole::Follower).then(|| self.choice.timeout(self.client.driver.now()));
             let listener = AbortOnDrop::spawn(async move {
-                listen(&target, request, stall_timeout, id, &events).await;
+                tokio::select! {
+                    biased;
+                    _ = listen(&target, request, stall_timeout, id, &events) => {}
+                    () = way_changed => {}
+                }
                 events.send((id, SubscriptionEvent::End)).await.ok();
             });
             self.listeners.insert(id, listener);

@@ -23,8 +23,10 @@ use futures::future::BoxFuture;
 use kore_control::{ClusterMap, Token};
 use kore_model::{NodeId, NotAttempted};
 use kore_tls::{Connector, FollowedFile, MaybeTlsStream};
+use kore_wire::detour::{self, Nonce};
 use kore_wire::{Destination, login};
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -42,6 +44,8 @@ pub struct ConnectTarget {
     resolved: Option<Resolved>,
     /// `None` if whichever node is at the address will do.
     destination: Option<Destination>,
+    /// The member that copies the connection's bytes, if the direct link is broken.
+    via: Option<Arc<Self>>,
     credentials: Arc<ClientCredentials>,
 }
 
@@ -87,7 +91,7 @@ impl ClientCredentials {
 
 impl ConnectTarget {
     pub fn any(address: &str, credentials: Arc<ClientCredentials>) -> Self {
-        Self { address: address.into(), resolved: None, destination: None, credentials }
+        Self { address: address.into(), resolved: None, destination: None, via: None, credentials }
     }
 
     pub fn at(self, resolved: Resolved) -> Self {
@@ -101,17 +105,24 @@ impl ConnectTarget {
             address,
             resolved: None,
             destination: Some(Destination { cluster: map.cluster, node }),
+            via: None,
             credentials,
         }
+    }
+
+    /// Leads to the same member through another, if there is one.
+    pub fn through(self, map: &ClusterMap, via: Option<NodeId>) -> Self {
+        let via = via.map(|via| Self::member(map, via, self.credentials.clone()).into());
+        Self { via, ..self }
     }
 }
 
 /// Opens a connection, and sends the destination and `opening`. Every connection is made here, and
 /// resolves the host's name again.
 async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsStream> {
-    let direct = connect_directly(target.clone());
+    let direct = open_stream(target.clone());
     let mut socket = match (&target.credentials.detour, target.destination) {
-        (Some(detour), Some(to)) => detour.connect(to.node, Box::pin(direct)).await?,
+        (Some(detour), Some(to)) => detour.connect(to.node, direct).await?,
         _ => direct.await?,
     };
     let destination = target.destination.iter().flat_map(|it| it.to_bytes());
@@ -119,14 +130,35 @@ async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsS
     Ok(socket)
 }
 
-async fn connect_directly(target: ConnectTarget) -> io::Result<MaybeTlsStream> {
-    let resolved = match target.resolved {
-        Some(resolved) => resolved,
+/// Connects, and completes TLS.
+fn open_stream(target: ConnectTarget) -> Connecting {
+    Box::pin(async move {
+        let socket = match (&target.via, target.destination) {
+            (Some(via), Some(to)) => open_detour(via, to.node).await?,
+            _ => open_socket(&target).await?,
+        };
+        let handshake = target.credentials.connector.handshake(socket, &target.address);
+        timeout(LOGIN_TIMEOUT, handshake).await?
+    })
+}
+
+async fn open_socket(target: &ConnectTarget) -> io::Result<TcpStream> {
+    let resolved = match &target.resolved {
+        Some(resolved) => resolved.clone(),
         None if target.destination.is_none() => Resolved::of_seed(&target.address).await?,
         None => Resolved::of(&target.address).await?,
     };
-    let socket = resolved.connect(CONNECT_TIMEOUT).await?;
-    timeout(LOGIN_TIMEOUT, target.credentials.connector.handshake(socket, &target.address)).await?
+    resolved.connect(CONNECT_TIMEOUT).await
+}
+
+/// Returns a socket whose bytes `via` copies to and from the member.
+async fn open_detour(via: &ConnectTarget, to: NodeId) -> io::Result<TcpStream> {
+    let nonce = Nonce(rand::random());
+    let request = detour::Request { to, nonce }.to_bytes();
+    let mut asking = log_in(via, &request).await?.map_err(io::Error::other)?;
+    timeout(LOGIN_TIMEOUT, login::read_response(&mut asking)).await??.map_err(io::Error::other)?;
+    let mut socket = open_socket(via).await?;
+    socket.write_all(&nonce.claim()).await.and(Ok(socket))
 }
 
 /// Opens a connection for a framed protocol, which logs in once. gRPC sends the token with each

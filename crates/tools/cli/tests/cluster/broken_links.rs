@@ -152,7 +152,6 @@ async fn a_node_that_loses_only_incoming_packets_gives_up_its_leaders() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 3403")]
 async fn a_client_commits_at_a_leader_that_only_other_nodes_reach() {
     // With one replica, no election can move the leader to a node that the client reaches.
     let flags = vec!["--replicas=1".into()];
@@ -169,5 +168,5 @@ async fn a_client_commits_at_a_leader_that_only_other_nodes_reach() {
     client.put(kore.key_on(0, "order"), "paid").await.unwrap();
     let put =
         client.with_timeout(Duration::from_secs(5)).put(kore.key_on(2, "order"), "paid").await;
-    assert!(put.is_ok(), "known issue 3403: {put:?}");
+    assert!(put.is_ok(), "{put:?}");
 }
