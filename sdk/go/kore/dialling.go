@@ -123,7 +123,7 @@ func connectAny(ctx context.Context, address string, ips []string) (net.Conn, er
 
 // firstSuccess tries the candidates in a random order. The next begins when one fails or is slow. The
 // first success ends the others, and a later one is closed if it is a connection.
-func firstSuccess[T any](ctx context.Context, candidates []string, attempt func(context.Context, string) (T, error)) (T, error) {
+func firstSuccess[C, T any](ctx context.Context, candidates []C, attempt func(context.Context, C) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
@@ -135,7 +135,7 @@ func firstSuccess[T any](ctx context.Context, candidates []string, attempt func(
 	var failures []error
 	for len(failures) < len(candidates) {
 		if len(untried) > 0 {
-			go func(candidate string) {
+			go func(candidate C) {
 				value, err := attempt(ctx, candidate)
 				select {
 				case replies <- reply{value, err}:

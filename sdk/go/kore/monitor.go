@@ -153,5 +153,6 @@ func (r *router) refreshRound(now time.Duration) {
 	}
 	clear(m.requested)
 	r.askSeedsIfLost()
+	r.seekDetours(now)
 	r.broadcast()
 }

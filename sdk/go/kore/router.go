@@ -57,6 +57,9 @@ type node struct {
 	dialingSince    time.Duration
 	refreshingSince time.Duration
 	lastAsked       time.Duration
+	way             *way
+	// searchDue is when a search for a detour may next begin.
+	searchDue time.Duration
 }
 
 func newRouter(ctx context.Context, config *Config, description *korepb.ClusterDescription) *router {
@@ -160,25 +163,22 @@ func (r *router) dial(n *node) {
 	if n.dialingSince == 0 && r.ctx.Err() == nil {
 		n.dialingSince = monotonic()
 		r.monitor.activate()
-		go r.serve(n, r.clusterMap.Load())
+		go r.serve(n, n.way)
 	}
 }
 
 // serve connects to the node, and reads its pipeline for as long as that lasts.
-func (r *router) serve(n *node, m *clusterMap) {
-	socket, err := r.config.dial(r.ctx, m.addresses[n.id], encodeDestination(m.cluster, n.id), []byte(pipelineOpening))
+func (r *router) serve(n *node, by *way) {
+	socket, err := r.dialBy(by.ctx, by.via, n.id, []byte(pipelineOpening))
 	if err == nil {
 		p := newPipeline(socket)
 		// This runs after the node has been suspected, so that the lost calls look for another.
 		defer p.close()
-		defer context.AfterFunc(r.ctx, p.close)()
+		defer context.AfterFunc(by.ctx, p.close)()
 		go p.write()
 
 		r.mu.Lock()
 		n.pipeline, n.dialingSince = p, 0
-		if r.nodes[n.id] != n {
-			p.close() // The node was retired meanwhile.
-		}
 		clear(r.refusedBy)
 		r.refresh(n)
 		r.broadcast()
@@ -314,15 +314,13 @@ func (r *router) setMap(m *clusterMap) {
 	}
 	for id := range m.addresses {
 		if r.nodes[id] == nil {
-			r.nodes[id] = &node{id: id}
+			r.nodes[id] = &node{id: id, way: r.newWay(0)}
 		}
 	}
 	for id, n := range r.nodes {
 		if _, isMember := m.addresses[id]; !isMember {
 			delete(r.nodes, id)
-			if n.pipeline != nil {
-				n.pipeline.close()
-			}
+			n.way.end()
 		}
 	}
 }

@@ -45,6 +45,11 @@ func (c *Config) dialAt(ctx context.Context, address string, ips []string, desti
 	if err != nil {
 		return nil, err
 	}
+	return c.logIn(ctx, tcp, address, destination, opening)
+}
+
+// logIn opens a connection on a socket that leads to the node at the address. A failure closes the socket.
+func (c *Config) logIn(ctx context.Context, tcp net.Conn, address string, destination, opening []byte) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, loginTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { tcp.Close() })

@@ -254,12 +254,15 @@ func (s *subscriptions) subscribe(ctx context.Context, target server, partitions
 
 // listen forwards a subscription's pushes until its connection ends. It runs on its own goroutine.
 func (s *subscriptions) listen(ctx context.Context, sub *subscription, request *korepb.TailRequest) {
-	m := s.client.router.clusterMap.Load()
+	by := s.client.router.wayTo(sub.node)
 	opening, err := appendFrame([]byte(tailOpening), request)
-	if err != nil {
+	if err != nil || by == nil {
 		return
 	}
-	socket, err := s.client.config.dial(ctx, m.addresses[sub.node], encodeDestination(m.cluster, sub.node), opening)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(by.ctx, cancel)()
+	socket, err := s.client.router.dialBy(ctx, by.via, sub.node, opening)
 	if err != nil {
 		return
 	}

@@ -99,29 +99,39 @@ export class Connection {
   }
 }
 
+/** The node that a detour goes through, and the bytes that claim the detour there. */
+export interface Hop {
+  address: string;
+  claim: Buffer;
+}
+
 /** Connects and logs in. For a seed, where any node will do, the destination is empty and `ip` is given. */
 export async function dial(
   config: Settings,
   address: string,
   to: Buffer,
   signal: AbortSignal,
-  ip?: string,
+  { ip, hop }: { ip?: string; hop?: Hop | undefined },
 ): Promise<Connection> {
-  const { host, port } = split(address);
+  const [{ host }, first] = [split(address), hop?.address ?? address];
   const connect = async (ip: string, signal: AbortSignal) => {
-    // The certificate is checked against the server's name, or else against the address.
-    const [place, servername] = [{ host: ip, port }, net.isIP(host) ? undefined : host];
-    const socket = config.tls
-      ? tls.connect({ minVersion: "TLSv1.3", servername, ...config.tls(), ...place })
-      : net.connect(place);
-    const [connection, secured] = [new Connection(socket), new Promise((it) => socket.once("secureConnect", it))];
-    await connection.within(CONNECT_TIMEOUT, signal, once(socket, "connect"));
-    return { connection, secured };
+    const connection = new Connection(net.connect({ host: ip, port: split(first).port }));
+    await connection.within(CONNECT_TIMEOUT, signal, once(connection.socket, "connect"));
+    return connection;
   };
-  const ips = ip ? [ip] : await resolveHost(address, signal);
-  const { connection, secured } = await firstSuccess(ips, signal, connect, (late) => late.connection.close());
+  const tcp = await firstSuccess(ip ? [ip] : await resolveHost(first, signal), signal, connect, (it) => it.close());
+  if (hop) await tcp.within(CONNECT_TIMEOUT, signal, new Promise((done) => tcp.socket.write(hop.claim, done)));
+  let connection = tcp;
   if (config.tls) {
-    await connection.within(HANDSHAKE_TIMEOUT, signal, secured);
+    // The certificate is checked against the server's name, or else against the address.
+    const [place, servername] = [{ host, socket: tcp.socket }, net.isIP(host) ? undefined : host];
+    try {
+      connection = new Connection(tls.connect({ minVersion: "TLSv1.3", servername, ...config.tls(), ...place }));
+    } catch (error) {
+      tcp.close();
+      throw error;
+    }
+    await connection.within(HANDSHAKE_TIMEOUT, signal, once(connection.socket, "secureConnect"));
     await connection.within(HANDSHAKE_TIMEOUT, signal, connection.exchange(to, login(config.token())));
   } else {
     connection.socket.write(to);

@@ -67,10 +67,10 @@ export async function resolveHost(address: string, signal?: AbortSignal, { isSee
  * Tries the candidates in a random order. The next begins when one fails or is slow. The first success aborts the
  * others, and a later one is discarded. If all fail, it throws the last failure.
  */
-export async function firstSuccess<T>(
-  candidates: readonly string[],
+export async function firstSuccess<C, T>(
+  candidates: readonly C[],
   signal: AbortSignal | undefined,
-  attempt: (candidate: string, signal: AbortSignal) => Promise<T>,
+  attempt: (candidate: C, signal: AbortSignal) => Promise<T>,
   discard: (late: T) => void = () => {},
 ): Promise<T> {
   const [untried, ended, rest] = [[...candidates], new Notifier(), new AbortController()];

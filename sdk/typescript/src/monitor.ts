@@ -99,6 +99,7 @@ export class Monitor {
     const chosen = stalest[randomInt(stalest.length || 1)];
     for (const node of idle) if (node === chosen || node.suspectedAt !== undefined) router.refresh(node);
     void router.askSeedsIfLost();
+    router.seekDetours(now);
     router.changed.notify();
   }
 }

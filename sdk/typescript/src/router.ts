@@ -9,7 +9,8 @@ import { IdClock } from "./clock.js";
 import { ClusterMap, CONTROL } from "./cluster-map.js";
 import { describeFrame } from "./codec.js";
 import type { Settings } from "./config.js";
-import { type Connection, destination, dial } from "./connection.js";
+import type { Connection } from "./connection.js";
+import { Detours } from "./detours.js";
 import { closed, hasReason, type NotAttemptedError, unauthenticated, unavailable } from "./errors.js";
 import type * as pb from "./messages.js";
 import { Pipeline } from "./pipeline.js";
@@ -47,6 +48,7 @@ export class Router {
   readonly #terms = new Map<number, bigint>();
   /** The nodes that have refused the token since any node last accepted it. */
   readonly #refusedBy = new Set<number>();
+  readonly #detours = new Detours(this);
   #lastFailure: unknown;
   #askSeedsAt = 0;
 
@@ -169,7 +171,14 @@ export class Router {
   }
 
   dial(id: number, signal: AbortSignal): Promise<Connection> {
-    return dial(this.config, this.map.addresses.get(id) ?? "", destination(this.map.cluster, id), signal);
+    return this.#detours.dial(id, signal);
+  }
+
+  seekDetours(now: number): void {
+    for (const id of new Set(this.#leaders.values())) {
+      const leader = this.nodes.get(id);
+      if (leader?.suspectedAt !== undefined) this.#detours.seek(leader, now);
+    }
   }
 
   #ifHealthy(id: number): Node | undefined {

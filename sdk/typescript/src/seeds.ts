@@ -34,7 +34,7 @@ export async function describeAny(config: Settings, signal?: AbortSignal): Promi
 }
 
 async function describe(config: Settings, address: string, ip: string, signal: AbortSignal): Promise<FirstDescription> {
-  const connection = await dial(config, address, Buffer.alloc(0), signal, ip);
+  const connection = await dial(config, address, Buffer.alloc(0), signal, { ip });
   const askedAt = monotonic();
   const { description } = await connection.within(
     config.timeoutMs,

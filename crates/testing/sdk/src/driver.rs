@@ -134,7 +134,11 @@ impl Driver {
 
     /// Returns the user and system time that the driver has used.
     pub fn cpu_time(&self) -> Result<Duration> {
-        cpu_time(self.process.id().context("the driver has ended")?)
+        cpu_time(self.pid()?)
+    }
+
+    pub fn pid(&self) -> Result<u32> {
+        self.process.id().context("the driver has ended")
     }
 }
 

@@ -15,6 +15,8 @@ use crate::{Error, Host, skip_test_without};
 
 /// Where each node listens at first.
 pub const PORT: u16 = 7420;
+/// The bridge's own address, from which clients come.
+const CLIENTS: &str = "10.74.20.254";
 const ENCLOSED: &str = "KORE_ENCLOSED";
 
 /// A command that runs this program in network and mount namespaces of its own. It needs
@@ -57,12 +59,13 @@ pub fn is_enclosed() -> bool {
 
 pub fn build(nodes: usize) -> Result<Vec<Host>, Error> {
     assert!(is_enclosed(), "the machine's own network is not ours to change");
-    let mut script = "mount -t tmpfs none /run
+    let mut script = format!(
+        "mount -t tmpfs none /run
         ip link set lo up
         ip link add hub type bridge
-        ip address add 10.74.20.254/24 dev hub
+        ip address add {CLIENTS}/24 dev hub
         ip link set hub up\n"
-        .to_owned();
+    );
     let mut hosts = Vec::new();
     for node in 0..nodes {
         let (name, ip) = (namespace(node), ip(node));
@@ -103,6 +106,19 @@ pub fn refuse(from: usize, to: usize) -> Result<(), Error> {
     nft(
         to,
         &format!("add rule cuts in ip saddr {} meta l4proto tcp reject with tcp reset", ip(from)),
+    )
+}
+
+/// From now on, the node gets nothing from clients, and still reaches its peers.
+pub fn cut_clients(node: usize) -> Result<(), Error> {
+    nft(node, &format!("add rule cuts in ip saddr {CLIENTS} drop"))
+}
+
+/// As [`cut_clients`], but each packet is answered by a reset.
+pub fn refuse_clients(node: usize) -> Result<(), Error> {
+    nft(
+        node,
+        &format!("add rule cuts in ip saddr {CLIENTS} meta l4proto tcp reject with tcp reset"),
     )
 }
 

@@ -8,7 +8,7 @@ import socket
 import struct
 from collections.abc import Callable
 from time import monotonic
-from typing import cast
+from typing import NamedTuple, cast
 from weakref import WeakSet
 
 from google.protobuf.message import DecodeError
@@ -139,18 +139,29 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_detach_sockets)
 
 
-async def dial(config: Config, address: str, destination: bytes, ip: str | None = None) -> Connection:
+class Hop(NamedTuple):
+    """The node that a detour goes through, and the bytes that claim the detour there."""
+
+    address: str
+    claim: bytes
+
+
+async def dial(
+    config: Config, address: str, destination: bytes, ip: str | None = None, hop: Hop | None = None
+) -> Connection:
     """Connects and logs in. For a seed, where any node will do, the destination is empty and `ip` is given."""
     loop = asyncio.get_running_loop()
-    host, port = split(address)
+    first, claim = hop or (address, b"")
+    host, port = split(address)[0], split(first)[1]
 
     async def connect(ip: str) -> Connection:
         async with asyncio.timeout(_CONNECT_TIMEOUT):
             return (await loop.create_connection(Connection, ip, port))[1]
 
-    connection = await first_success([ip] if ip else await resolve(address), connect, Connection.close)
+    connection = await first_success([ip] if ip else await resolve(first), connect, Connection.close)
     tcp = connection.transport
     try:
+        tcp.write(claim)
         context, token = config.current_credentials()
         if context is None:
             tcp.write(destination)

@@ -14,6 +14,7 @@ from contextlib import suppress
 from time import monotonic
 from typing import TypeVar
 
+_C = TypeVar("_C")
 _T = TypeVar("_T")
 
 # How long a look-up may take before the name's last addresses are used.
@@ -82,7 +83,7 @@ async def resolve_all(addresses: Iterable[str]) -> None:
 
 
 async def first_success(
-    candidates: Sequence[str], attempt: Callable[[str], Awaitable[_T]], discard: Callable[[_T], None] = lambda _: None
+    candidates: Sequence[_C], attempt: Callable[[_C], Awaitable[_T]], discard: Callable[[_T], None] = lambda _: None
 ) -> _T:
     """Tries the candidates in a random order. The next begins when one fails or is slow.
 

@@ -101,4 +101,5 @@ class Monitor:
             if node is stalest or node.suspected_at is not None:
                 router.refresh(node)
         router.ask_seeds_if_lost()
+        router.seek_detours(now)
         router.changed.notify()

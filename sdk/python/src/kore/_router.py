@@ -16,7 +16,8 @@ from typing import Any, TypeVar
 from ._clock import IdClock
 from ._cluster_map import CONTROL, ClusterMap
 from ._config import Config
-from ._connection import DIAL_ERRORS, Connection, destination, dial
+from ._connection import DIAL_ERRORS, Connection
+from ._detours import Detours
 from ._errors import KoreError, NotAttemptedError, Reason, check_process, unavailable
 from ._pipeline import Pipeline, describe_frame
 from ._seeds import describe_any
@@ -69,6 +70,7 @@ class Router:
         self._last_failure: Exception | None = None
         self._asking_seeds: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._detours = Detours(self)
         self._set_map(ClusterMap(description.map))
         self._apply_description(description, asked_at)
 
@@ -182,6 +184,11 @@ class Router:
             self.changed.notify()
         await asyncio.sleep(_SEEDS_PERIOD)
 
+    def seek_detours(self, now: float) -> None:
+        for id in set(self._leaders.values()):
+            if (leader := self.nodes.get(id)) and leader.suspected_at is not None:
+                self._detours.seek(leader, now)
+
     def connect(self, node: Node) -> None:
         if node.pipeline is None and node.dialing_since is None and not self.is_closed:
             node.dialing_since = monotonic()
@@ -190,7 +197,7 @@ class Router:
 
     async def dial(self, id: int) -> Connection:
         check_process(self.pid)
-        return await dial(self.config, self.map.addresses.get(id, ""), destination(self.map.cluster, id))
+        return await self._detours.dial(id)
 
     async def _connect(self, node: Node) -> None:
         try:

@@ -2,6 +2,8 @@
 //! load while leaders are killed and frozen. The checker judges the history of that load.
 
 mod cases;
+mod cut_links;
+mod enclosed;
 mod fast_clock;
 mod fast_gets;
 mod faults;
@@ -39,6 +41,7 @@ use kore_client::{Client, Grant, Quotas};
 use kore_local::{Cluster, Options};
 use kore_model::Retention;
 
+use self::enclosed::EnclosedCase;
 use self::recording::{Phase, Recording, Role};
 use crate::driver::{Access, Driver, GivenToken, Library};
 
@@ -86,12 +89,12 @@ pub struct Args {
     /// Run only the cases whose nodes the suite plays itself
     #[arg(long)]
     scripted: bool,
-    /// Run only the cases of changing credentials and failing names
+    /// Run only the cases of changing credentials, failing names and broken links
     #[arg(long)]
     dialling: bool,
-    /// This process has its own namespaces, for the cases of names
+    /// This process has its own namespaces, for this case
     #[arg(long, hide = true)]
-    enclosed: bool,
+    enclosed: Option<EnclosedCase>,
     /// Where to write the history and the nodes' logs
     #[arg(long, default_value = "target/sdk/conformance")]
     out: PathBuf,
@@ -107,8 +110,8 @@ struct Drivers {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        if self.enclosed {
-            return names::run(&self.kore, &self.libraries).await;
+        if let Some(case) = self.enclosed {
+            return case.run_here(&self.kore, &self.libraries).await;
         } else if self.dialling {
             return self.dial().await;
         } else if let Some(seeds) = self.seeds {
@@ -170,7 +173,8 @@ impl Args {
 
     async fn dial(&self) -> Result<()> {
         rotation::run(&self.kore, &self.libraries).await?;
-        names::run_enclosed(&self.kore, &self.libraries)
+        EnclosedCase::Names.run_in_copy(&self.kore, &self.libraries)?;
+        EnclosedCase::CutLinks.run_in_copy(&self.kore, &self.libraries)
     }
 
     async fn load(

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use kore_local::{Cluster, Host, Options, network, skip_test_without};
+use kore_local::{Cluster, Host, Options, network};
 use kore_sdk_tests::messages::{Batch, Event, Op, Receipt};
 use kore_tls::CertificateAuthority;
-use tokio::task::block_in_place;
 
 use super::cases::until;
 use super::name_servers::NameServers;
@@ -24,20 +23,6 @@ const DROPS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 7);
 const REFUSES: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 8);
 /// It accepts connections and says nothing, as a frozen node does.
 const FROZEN: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 9);
-
-/// Runs [`run`] in a copy of this program that has namespaces of its own.
-pub fn run_enclosed(kore: &Path, libraries: &[Library]) -> Result<()> {
-    let Some(mut program) = network::enclosure() else {
-        skip_test_without("`ip`, `nft`, and permission to make namespaces");
-        return Ok(());
-    };
-    program.args(["conformance", "--enclosed", "--kore"]).arg(kore);
-    for Library { name, command } in libraries {
-        program.arg(format!("--driver={name}={}", serde_json::to_string(command)?));
-    }
-    ensure!(block_in_place(|| program.status())?.success(), "the cases of names failed");
-    Ok(())
-}
 
 pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     ensure!(network::is_enclosed(), "the machine's own network is not ours to change");
@@ -89,7 +74,7 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     Ok(cluster.check()?)
 }
 
-async fn write_everywhere(driver: &Driver) -> Result<Vec<Receipt>> {
+pub async fn write_everywhere(driver: &Driver) -> Result<Vec<Receipt>> {
     let write = |partition| {
         let event =
             Event { stream: PAYMENTS.into(), partition: Some(partition), ..Event::default() };

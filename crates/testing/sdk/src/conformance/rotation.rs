@@ -58,18 +58,13 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     let mut token = TokenFile::create(&cluster, &mut access)?;
     let drivers = try_join_all(libraries.iter().map(|it| Driver::start(it, &access))).await?;
     let (rounds, is_over) = (vec![Cell::new(0); drivers.len()], Cell::new(false));
-    let each_goes_on = async || {
-        let before = rounds.clone();
-        let has_gone_on = |(now, then): (&Cell<u64>, &Cell<u64>)| now.get() > then.get() + 2;
-        until("all go on", async || Ok(rounds.iter().zip(&before).all(has_gone_on))).await
-    };
     let working = drivers.iter().zip(&rounds).map(|(it, done)| work(it, &admin, done, &is_over));
     let rotating = async {
         for _ in 0..5 {
-            each_goes_on().await?;
+            all_go_on(&rounds).await?;
             token.rotate(&admin).await?;
         }
-        each_goes_on().await?;
+        all_go_on(&rounds).await?;
         replace_authority(&cluster).await?;
         for node in 0..cluster.nodes() {
             if node == 2 {
@@ -80,7 +75,7 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
             cluster = restart(cluster, node).await?;
             let is_healthy = async || Ok(admin.status().await.health().can_stop_any_node());
             until("it is healthy", is_healthy).await?;
-            each_goes_on().await?;
+            all_go_on(&rounds).await?;
         }
         is_over.set(true);
         Ok(cluster)
@@ -135,8 +130,15 @@ async fn replace_authority(cluster: &Cluster) -> Result<()> {
     await_reloads(3).await
 }
 
+/// Waits until each driver has done more rounds of its [`work`].
+pub async fn all_go_on(rounds: &[Cell<u64>]) -> Result<()> {
+    let before = rounds.to_vec();
+    let has_gone_on = |(now, then): (&Cell<u64>, &Cell<u64>)| now.get() > then.get() + 2;
+    until("all go on", async || Ok(rounds.iter().zip(&before).all(has_gone_on))).await
+}
+
 /// In each round it commits an event to every partition, and reads them by a tail and as a member.
-async fn work(
+pub async fn work(
     driver: &Driver,
     admin: &Client,
     done: &Cell<u64>,

@@ -48,6 +48,7 @@ final class Connection {
   record Credentials(Supplier<SSLContext> tls, Supplier<String> token) {}
 
   private final Sockets attempts = new Sockets();
+  private volatile Connection helper;
   private Socket tcp;
   private DataInputStream in;
   OutputStream out;
@@ -66,9 +67,26 @@ final class Connection {
   /** The same, for a host whose IP addresses are known. */
   void open(Credentials credentials, String address, List<InetAddress> ips, byte[] destination)
       throws IOException {
-    InetSocketAddress named = Dialling.split(address);
-    String host = named.getHostString();
-    int port = named.getPort();
+    connect(ips, Dialling.split(address).getPort());
+    logIn(credentials, address, destination);
+  }
+
+  /** The same, by a detour that these bytes claim at the node whose address is {@code via}. */
+  void openThrough(
+      String via, byte[] claim, Credentials credentials, String address, byte[] destination)
+      throws IOException {
+    connect(Dialling.resolve(via), Dialling.split(via).getPort());
+    tcp.getOutputStream().write(claim);
+    logIn(credentials, address, destination);
+  }
+
+  /** Returns a connection that this one needs in order to open, and that is closed with it. */
+  Connection newHelper() {
+    helper = new Connection();
+    return helper;
+  }
+
+  private void connect(List<InetAddress> ips, int port) throws IOException {
     tcp =
         Dialling.firstSuccess(
             ips,
@@ -79,8 +97,13 @@ final class Connection {
             });
     attempts.keepOnly(tcp);
     tcp.setTcpNoDelay(true);
+  }
+
+  private void logIn(Credentials credentials, String address, byte[] destination)
+      throws IOException {
     tcp.setSoTimeout(LOGIN_TIMEOUT_MS);
-    Socket socket = credentials.tls == null ? tcp : secure(credentials.tls.get(), host, port);
+    Socket socket =
+        credentials.tls == null ? tcp : secure(credentials.tls.get(), Dialling.split(address));
     out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
     InputStream watched =
         new FilterInputStream(socket.getInputStream()) {
@@ -111,8 +134,9 @@ final class Connection {
     setReadTimeout(0);
   }
 
-  private Socket secure(SSLContext context, String host, int port) throws IOException {
-    var socket = (SSLSocket) context.getSocketFactory().createSocket(tcp, host, port, true);
+  private Socket secure(SSLContext context, InetSocketAddress node) throws IOException {
+    var factory = context.getSocketFactory();
+    var socket = (SSLSocket) factory.createSocket(tcp, node.getHostString(), node.getPort(), true);
     var parameters = socket.getSSLParameters();
     parameters.setProtocols(new String[] {"TLSv1.3"});
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
@@ -150,6 +174,9 @@ final class Connection {
    */
   void close() {
     attempts.keepOnly(null);
+    if (helper != null) {
+      helper.close();
+    }
   }
 
   static byte[] destination(long cluster, int node) {

@@ -170,6 +170,7 @@ final class Monitor {
       router.refresh(stalest);
     }
     router.askSeedsIfLost();
+    router.seekDetours(now);
     router.broadcast();
   }
 }

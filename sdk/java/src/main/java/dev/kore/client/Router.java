@@ -51,6 +51,7 @@ final class Router {
   final Shares shares = new Shares();
   final RetryBudget budget = new RetryBudget();
   final RepeatPacer repeats = new RepeatPacer(this);
+  final Detours detours = new Detours(this);
   final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   volatile ClusterMap map;
   volatile boolean isClosed;
@@ -293,11 +294,13 @@ final class Router {
     }
   }
 
-  void open(Connection connection, int node) throws IOException {
-    connection.open(
-        credentials,
-        map.addresses.get(node),
-        Connection.destination(map.message.getCluster(), node));
+  synchronized void seekDetours(long now) {
+    for (Route route : routes) {
+      Node leader = nodes.get(route.leader);
+      if (leader != null && leader.isSuspect) {
+        detours.seek(leader, now);
+      }
+    }
   }
 
   /** Connects to the node, and reads its pipeline for as long as that lasts. */
@@ -305,7 +308,7 @@ final class Router {
     var pipeline = new Pipeline(connection, background);
     Exception failure = null;
     try {
-      open(connection, node.id);
+      detours.open(connection, node.id);
       synchronized (this) {
         node.pipeline = pipeline;
         node.dialingSince = 0;

@@ -275,7 +275,7 @@ final class Subscriptions {
     Connection connection = subscription.connection;
     connection.onBytes = () -> subscription.waitingSince = Time.now();
     try {
-      router.open(connection, subscription.server.node);
+      router.detours.open(connection, subscription.server.node);
       connection.send(Connection.TAIL, Connection.frame(request));
       while (receive(subscription, Push.parseFrom(connection.read()))) {
         subscription.waitingSince = Time.now();
