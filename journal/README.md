@@ -124,6 +124,7 @@ Read these five first:
 | [limits](limits.md) | Who refuses writes when a node is nearly full? | The node tells all others, and a batch's home refuses before anything is logged. | Stands. |
 | [ballast](ballast.md) | How does a full disk find room for a rewrite? | The node owns that room in a file, and lends it to the draft. | Stands. |
 | [broken-links](broken-links.md) | What if a link breaks between two nodes that run? | A third node relays the connection, and nodes probe each other with new connections. | Stands. |
+| [client-detours](client-detours.md) | What if only a client cannot reach a leader? | Another node copies the bytes of its connections, with TLS from end to end. | Stands. |
 | [client-memory](client-memory.md) | How much memory can clients hold? | All ports share two budgets, which evict the stalest connection. | Stands. |
 | [spare-connections](spare-connections.md) | How does a node that is full of clients answer status calls? | On brief spare connections, which serve only operators' methods. | Stands. |
 

@@ -37,6 +37,6 @@ only a connection's own key was checked against the revoked ones. The relay now 
 
 - A relayed connection stays until it breaks or the map changes, even after the link has healed. It costs a hop, and the relay's peer thread copies its bytes.
 - Each node opens one connection a second to probe a neighbour.
-- Kafka's clients and the native libraries dial leaders themselves. A link that is broken between a client and a node is [not covered](bugs/bug-3403-client-cut-from-a-leader.md).
+- Kafka's clients dial leaders themselves, and get round no broken link. The native libraries have [detours of their own](client-detours.md).
 
 The tests are in `crates/tools/cli/tests/cluster/broken_links.rs`, and `leaders_leave_a_node_whose_own_dials_fail_and_come_back` in the simulator.

@@ -702,7 +702,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3401-incoming-loss](bug-3401-incoming-loss.md) | A node that lost incoming packets kept its leaders. | It counts segments that arrive out of order. | Fixed. |
 | [bug-3050-lossy-client-demotes-a-node](bug-3050-lossy-client-demotes-a-node.md) | One client's lossy link had a sound node demoted. | Incoming loss counts only while a neighbour has retransmissions. | Fixed. |
 | [bug-3402-two-slow-neighbours](bug-3402-two-slow-neighbours.md) | Of two slow neighbours, one kept its leaders. | Both are demoted if they are far over their limits. | Fixed. |
-| [bug-3403-client-cut-from-a-leader](bug-3403-client-cut-from-a-leader.md) | A client does not route round its broken link to a leader. | Forwarding served only some calls, and made more outcomes unknown. | Open. |
+| [bug-3403-client-cut-from-a-leader](bug-3403-client-cut-from-a-leader.md) | A client does not route round its broken link to a leader. | Another node copies the bytes of its connections. | Fixed. |
 | [bug-4500-search-in-a-doubt-passes-a-new-event](bug-4500-search-in-a-doubt-passes-a-new-event.md) | In a doubt, Kafka's search by time passed an event that committed while it ran. | Both parts of the search have one end. | Fixed. |
 | [bug-5000-reused-segments-pass-the-log-size](bug-5000-reused-segments-pass-the-log-size.md) | Segments that were kept for reuse took a small log past its size. | They are deleted a margin earlier. | Fixed. |
 | [bug-5001-ballast-lags-a-burst](bug-5001-ballast-lags-a-burst.md) | The room for a rewrite lagged behind a burst of writes. | The size is reported before early checkpoints. | Fixed. |

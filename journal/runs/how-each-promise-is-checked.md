@@ -92,7 +92,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 78 | checked | rule `stuck`; episode `kill`, `pause`, `isolate`, `minority` |  |
 | 79 | in part | rule `replica-behind`, `stays-down`; episode `empty-disk`, `old-disk` |  |
 | 80 | in part | episode `kill`, `pause` |  |
-| 81 | in part | rule `bystander-stuck`, `stuck-behind-blocked-port`; episode `minority`, `blocked-port`, `no-majority` | 3403 |
+| 81 | in part | rule `bystander-stuck`, `stuck-behind-blocked-port`; episode `minority`, `blocked-port`, `no-majority` | |
 | 82 | in part | rule `stays-down`; episode `kill`, `pause`, `isolate`, `one-way-cut` and more |  |
 | 83 | in part | rule `restart-waits`; episode `restart-while-down` |  |
 | 84 | in part | rule `empty-directory-serves`; episode `empty-disk`, `ancient-disk`, `no-volume`, `replace-every-disk` |  |
@@ -123,7 +123,7 @@ covers 160, and named tests 84. The mapping is model-labelled and was made by re
 | 109 | in part | By hand, on real processes. No test that was found changes `--raft-groups` at a restart. |  |
 | 110 | in part | borrowed `backup-torn`, `backup-lacks`, `restored-ids` | 2510 |
 | 111 | in part | `a_backup_that_was_taken_in_a_doubt_is_restored_to_other_raft_groups` (expected to fail) |  |
-| 112 | in part | episode `partial-cut` | 3403 |
+| 112 | in part | episode `partial-cut` | |
 | 113 | in part | `batches_that_wait_for_a_silent_partition_leave_room_for_the_rest` |  |
 | 114 | checked | `empty_nodes_say_that_they_wait_and_found_one_cluster_on_the_operators_order` |  |
 | 115 | in part | `a_node_refuses_a_founding_setting_that_its_cluster_does_not_have`, `a_node_refuses_to_start_with_the_log_of_another_cluster`, `a_directory_has_one_user_at_a_time` |  |

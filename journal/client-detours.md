@@ -1,0 +1,49 @@
+# A client's way round a broken link
+
+**A client that suspects a leader for half a second searches for a node that can reach it. That node copies the bytes of
+its connections, and TLS runs from end to end. The client returns to the direct link once that answers.**
+
+## The problem
+
+A library sends each call straight to its leader. If only that client's link was broken, the cluster had no reason to elect
+another, and the calls failed for as long as the cut lasted. [Bug 3403](bugs/bug-3403-client-cut-from-a-leader.md) has the figures, and says why
+forwarding calls and moving leaders were rejected. Copying bytes is one rule for calls, tails and groups, and leaves retries and dates alone.
+
+## The opening
+
+Only the last was built. The others were rejected by argument.
+
+| option | why not |
+|---|---|
+| The relay that [nodes use](broken-links.md) | It ends TLS, and connects with its node's certificate. A client would gain a node's rights, and the relay would see its data. |
+| Log in, and then run TLS inside TLS | The Rust library and the node write records straight to a socket on their hottest paths. Every byte would be encrypted twice. |
+| Log in, and then drop the outer TLS | Neither asyncio nor Node gives a socket back from its TLS. |
+| **Log in and ask on one connection, and claim the detour on a second** | It costs one more connection. Each library then runs its usual TLS and login on a plain socket. |
+
+The claim is in the clear. Whoever copies it from the wire within its three seconds gets one TCP connection to a member's port, and must still log in there.
+
+The member sees the other node's address. Passing the client's on would need a channel that the member trusts. So the other node's audit log has the
+client's address, with the address and port that the member's log shows.
+
+## When to take one
+
+A first design raced a detour against each dial. On paper it failed twice. A cut on an open connection shows only when that is closed, after 2.4 s for a
+pipeline and 10 s for a tail. And a dial succeeds at a proxy that accepts and then says nothing. So the search is apart from the dials:
+
+- It begins once a *leader* has been suspected for 500 ms, in a round of refreshes. An election takes less, so a node's death usually costs the survivors no handshake.
+- It asks the node itself for a description, first by a detour and only then directly. In the other order, a node that woke between the two would get a needless detour.
+- The direct link gets twice the time that the detour took, so that a node that is slow for everybody is left alone.
+- A change of the way closes every connection and dial to the node. That is all that calls, tails and groups know of it.
+
+## Costs and limits
+
+- Each connection by a detour takes two handshakes and a hop. Its bytes do not count in the other node's budget for bulk bytes.
+- The return interrupts the calls in flight. They are retried under their IDs, but a group's reset or deletion is then unknown.
+- While a dead node stays a leader, as with no majority, each waiting client asks up to three nodes about once a second.
+- If a client's open pipeline works and only its new connections are blocked, the node is never suspected for long. A new tail then gets no detour.
+- A client needs a seed that it reaches. A node that leads nothing gets no detour, so the status still shows it as unreachable.
+
+## Tests
+
+They are the conformance suite's `cut_links`, and `security::detours` on real processes. The first version of the former had three replicas, and passed too quickly:
+a node that was cut from all of its clients counted its retransmissions as packet loss, and gave up its leaderships. With one replica, only a detour gets past.
