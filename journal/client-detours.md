@@ -47,3 +47,6 @@ pipeline and 10 s for a tail. And a dial succeeds at a proxy that accepts and th
 
 They are the conformance suite's `cut_links`, and `security::detours` on real processes. The first version of the former had three replicas, and passed too quickly:
 a node that was cut from all of its clients counted its retransmissions as packet loss, and gave up its leaderships. With one replica, only a detour gets past.
+
+In two runs with debug builds on a busy machine, the slowest of all libraries' calls, tails and members had gone on 1.4 to 2.1 s after each cut. No call failed.
+What a detour carries, and what searches cost a cluster with thousands of clients, was not measured.

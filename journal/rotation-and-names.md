@@ -52,4 +52,5 @@ The node now takes the least of `memory.max` and `memory.high` over its cgroup a
 
 - **A seed was dialled at a remembered address.** Its connection names no node. So after a name had been switched to a standby, a process's next client went to the old cluster, if the look-up took over 100 ms or failed. A seed now waits for its look-up, in all five libraries. This was found by reading, and Rust, Go and Python have a test.
 - **The Rust library sends fetches, group calls and changes by gRPC,** where the node still answers `unauthenticated`. One that crossed a rotation failed for good. It is now retried if the token's file has changed since it was sent.
+- The mutant `remembered-address-shows-a-death` is caught.
 - Go's `TrustFile` and Python's `trust_file` still read once, because they return the language's own settings. `CAFile` and `ca_file` follow the file.
