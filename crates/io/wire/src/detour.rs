@@ -14,6 +14,9 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 pub const MAGIC: [u8; 8] = *b"\x04detour1";
 /// The first byte of a claim. It comes ahead of TLS, whose first byte is another.
 pub const CLAIM: u8 = 5;
+/// What a node sends to the member ahead of the client's bytes, so that the member does not count
+/// the connection among that node's own.
+pub const MARK: u8 = 6;
 
 /// Random bits that pair a client's two connections. They serve once.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -2,7 +2,8 @@
 //!
 //! The member gets a plain connection, on which the client runs TLS and logs in as usual. So this node
 //! lends the client nothing but its route. It connects only for a caller that has logged in, and only to a
-//! member's address. See [`kore_wire::detour`] and `journal/client-detours.md`.
+//! member's address. It marks each connection, or any user could crowd out this node's own logins there.
+//! See [`kore_wire::detour`] and `journal/client-detours.md`.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -14,13 +15,13 @@ use kore_budget::{ClientMemory, FairPermit, FairPool};
 use kore_client::Resolved;
 use kore_model::{Invalid, NodeId, NotAttempted};
 use kore_tls::MaybeTlsStream;
-use kore_wire::detour::{Nonce, Request};
+use kore_wire::detour::{MARK, Nonce, Request};
 use kore_wire::login;
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tokio::io::copy;
+use tokio::io::{AsyncWriteExt, copy};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use crate::os::sockets::DescriptorLimit;
@@ -34,6 +35,8 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 const DETOUR_BYTES: usize = 20 << 10;
 const DETOURS_MIN: usize = 64;
 const DETOURS_MAX: usize = 4096;
+/// How many connections to one member may be opening. Each counts as this node's own until its mark arrives.
+const UNMARKED_MAX: usize = 32;
 /// The kernel's buffer for each direction of the link to the member. It would otherwise grow to
 /// megabytes while either end stalls.
 const SOCKET_BYTES: usize = 128 << 10;
@@ -43,6 +46,7 @@ const UNREACHABLE: NotAttempted = NotAttempted::Unavailable { partition: None };
 pub struct ClientDetours {
     node: Arc<Node>,
     slots: FairPool,
+    unmarked: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
     /// Each has a slot.
     unclaimed: Mutex<HashMap<Nonce, oneshot::Sender<std::net::TcpStream>>>,
 }
@@ -52,7 +56,8 @@ impl ClientDetours {
         let bytes = memory.pool_bytes(DETOURS_MIN * DETOUR_BYTES, DETOURS_MAX * DETOUR_BYTES);
         // Each has two sockets, so half of the clients' stay for other connections.
         let slots = (bytes / DETOUR_BYTES).min(DescriptorLimit::of_process().for_clients() / 4);
-        Arc::new(Self { node, slots: FairPool::new(slots), unclaimed: Mutex::default() })
+        let (unmarked, unclaimed) = Default::default();
+        Arc::new(Self { node, slots: FairPool::new(slots), unmarked, unclaimed })
     }
 
     /// Answers a request, and copies bytes until either end closes or the caller's token is revoked.
@@ -105,8 +110,12 @@ impl ClientDetours {
             address.ok_or_else(|| Invalid::Malformed(format!("node {to} is no other member")))?;
         self.node.auth.charge(principal, 0)?;
         let slot = self.slots.take(principal.share(), 1).ok_or(BUSY)?;
+        let new_limit = || Semaphore::new(UNMARKED_MAX).into();
+        let unmarked = self.unmarked.lock().entry(to).or_insert_with(new_limit).clone();
         let connecting = async {
-            let socket = Resolved::of(&address).await?.connect(STEP_TIMEOUT).await?;
+            let _turn = unmarked.acquire().await;
+            let mut socket = Resolved::of(&address).await?.connect(STEP_TIMEOUT).await?;
+            socket.write_all(&[MARK]).await?;
             SockRef::from(&socket).set_recv_buffer_size(SOCKET_BYTES)?;
             SockRef::from(&socket).set_send_buffer_size(SOCKET_BYTES)?;
             io::Result::Ok((DescriptorLimit::of_process().admits_client(&socket)?, socket))

@@ -25,7 +25,7 @@ use crate::os::sockets::{self, DescriptorLimit};
 use crate::peer::callers::CallerLog;
 use crate::peer::handshake::HelloResponse;
 use crate::peer::{self, LocalNode, Peers, handshake};
-use crate::security::{Protocol, Security};
+use crate::security::{PendingLogin, Protocol, Security, Way};
 use crate::shared::node::Node;
 
 /// How long a new connection may take to send its first byte.
@@ -119,10 +119,10 @@ impl NativeListener {
 
     /// Serves a peer, or hands a client over. A client that comes before the workers run is
     /// disconnected, so that it tries another node.
-    async fn serve_connection(&self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
+    async fn serve_connection(&self, mut socket: TcpStream, from: SocketAddr) -> io::Result<()> {
         socket.set_nodelay(true)?;
-        let mut pending = self.security.begin_login(from);
-        let opened = pending.run(timeout(FIRST_BYTE_TIMEOUT, self.open_stream(socket))).await;
+        let (mut pending, way) = self.begin_login(&mut socket, from).await?;
+        let opened = pending.run(timeout(FIRST_BYTE_TIMEOUT, self.open_stream(socket, way))).await;
         let opened = opened.ok_or(io::ErrorKind::TimedOut)??;
         let opened = opened.map_err(|it| self.security.audit_malformed(from, Protocol::Tls, it));
         let Some((mut socket, first)) = opened? else { return Ok(()) };
@@ -158,17 +158,39 @@ impl NativeListener {
         }
     }
 
+    /// Counts the connection among the pending logins of its way, which its first byte shows.
+    async fn begin_login(
+        &self,
+        socket: &mut TcpStream,
+        from: SocketAddr,
+    ) -> io::Result<(PendingLogin, Way)> {
+        // A burst of detours must not count as a peer's own connections, even for a moment.
+        if sockets::peek_now(socket) != Some(detour::MARK) {
+            let (mut pending, mut first) = (self.security.begin_login(from), [0]);
+            let peeked = pending.run(timeout(FIRST_BYTE_TIMEOUT, socket.peek(&mut first))).await;
+            peeked.ok_or(io::ErrorKind::TimedOut)???;
+            if first[0] != detour::MARK {
+                return Ok((pending, Way::Direct));
+            }
+        }
+        socket.read_u8().await?;
+        Ok((self.security.begin_login_by(Way::Detour, from), Way::Detour))
+    }
+
     /// Completes TLS and checks any [`Destination`]. Returns the stream and the first byte of the
     /// caller's protocol, which is still unread. A connection that claims a detour goes to that.
-    async fn open_stream(&self, mut socket: TcpStream) -> io::Result<Option<(MaybeTlsStream, u8)>> {
-        let mut raw = [0];
-        if socket.peek(&mut raw).await? == 1 && raw[0] == detour::CLAIM {
+    async fn open_stream(
+        &self,
+        mut socket: TcpStream,
+        way: Way,
+    ) -> io::Result<Option<(MaybeTlsStream, u8)>> {
+        if way == Way::Direct && sockets::peek_now(&socket) == Some(detour::CLAIM) {
             let nonce = Nonce::read_claim(&mut socket).await?;
             let claimed =
                 self.running.get().map(|(_, clients)| clients.detours.claim(nonce, socket));
             return claimed.transpose().and(Ok(None));
         }
-        let mut socket = self.security.accept_native(socket).await?;
+        let mut socket = self.security.accept_native(socket, way).await?;
         let mut first = socket.peek_byte().await?;
         if first == Some(Destination::FIRST_BYTE) {
             let Some(node) = self.node() else { return Ok(None) };

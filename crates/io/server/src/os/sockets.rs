@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kore_budget::warn_of_refused_connection;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, recv};
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -97,6 +98,13 @@ pub async fn accept_next(listener: &TcpListener) -> (TcpStream, SocketAddr) {
         }
         sleep(ACCEPT_PAUSE).await;
     }
+}
+
+/// The first unread byte, if one has arrived. Tokio learns of it only in its next poll of the sockets.
+pub fn peek_now(socket: &TcpStream) -> Option<u8> {
+    let mut first = [0];
+    let (bytes, _) = recv(socket, &mut first, RecvFlags::PEEK | RecvFlags::DONTWAIT).ok()?;
+    (bytes == 1).then_some(first[0])
 }
 
 /// Whether the other end has closed the connection, even if what it sent before is still unread.

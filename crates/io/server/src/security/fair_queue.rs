@@ -11,14 +11,15 @@ use std::task::Poll;
 
 use tokio::sync::Semaphore;
 
-use super::pending_logins::source;
+use super::pending_logins::{Way, source};
 
 /// Addresses are hashed to this many queues, with a random key that an attacker cannot know.
 const QUEUES: usize = 1024;
 /// How many handshakes of one queue may be running, or ready to run, at once.
 const POLLS_MAX: usize = 4;
 
-/// A queue of handshakes for each source address. The runtime sees only the first few of each.
+/// A queue of handshakes for each source address, and another for the detours through it. The
+/// runtime sees only the first few of each.
 pub struct HandshakeQueue {
     queues: Vec<Semaphore>,
     hasher: RandomState,
@@ -32,8 +33,8 @@ impl HandshakeQueue {
 
     /// Runs `work`, and holds a permit only during each poll. So a caller that is slow to send
     /// delays nobody.
-    pub async fn run<T>(&self, from: IpAddr, work: impl Future<Output = T>) -> T {
-        let (queue, mut work) = (self.queue(from), pin!(work));
+    pub async fn run<T>(&self, from: IpAddr, way: Way, work: impl Future<Output = T>) -> T {
+        let (queue, mut work) = (self.queue(from, way), pin!(work));
         loop {
             let permit = queue.acquire().await;
             // Yield, or the permit would be released before another task could find it taken.
@@ -46,8 +47,8 @@ impl HandshakeQueue {
         }
     }
 
-    fn queue(&self, from: IpAddr) -> &Semaphore {
-        &self.queues[self.hasher.hash_one(source(from)) as usize % QUEUES]
+    fn queue(&self, from: IpAddr, way: Way) -> &Semaphore {
+        &self.queues[self.hasher.hash_one((source(from), way)) as usize % QUEUES]
     }
 }
 
@@ -63,7 +64,8 @@ mod tests {
         let (fair, done) = (Arc::new(HandshakeQueue::new()), Arc::new(AtomicUsize::new(0)));
         let mut hosts = (1..=255).map(|host| IpAddr::from([10, 0, 0, host]));
         let attacker = hosts.next().unwrap();
-        let peer = hosts.find(|&it| !std::ptr::eq(fair.queue(it), fair.queue(attacker))).unwrap();
+        let queue = |from| fair.queue(from, Way::Direct);
+        let peer = hosts.find(|&it| !std::ptr::eq(queue(it), queue(attacker))).unwrap();
         let spawn = |from, is_stalled| {
             let (fair, done) = (fair.clone(), done.clone());
             let work = async move {
@@ -72,12 +74,22 @@ mod tests {
                 }
                 done.fetch_add(1, Relaxed)
             };
-            tokio::spawn(async move { fair.run(from, work).await })
+            tokio::spawn(async move { fair.run(from, Way::Direct, work).await })
         };
         let _stalled: Vec<_> = (0..2 * POLLS_MAX).map(|_| spawn(peer, true)).collect();
         let flood: Vec<_> = (0..2000).map(|_| spawn(attacker, false)).collect();
         let ahead = spawn(peer, false).await.unwrap();
         assert!(ahead < 200, "{ahead} went first");
         futures::future::try_join_all(flood).await.unwrap();
+    }
+
+    #[test]
+    fn detours_do_not_queue_with_the_node_that_they_go_through() {
+        let fair = HandshakeQueue::new();
+        let hosts = (1..=255).map(|host| IpAddr::from([10, 0, 0, host]));
+        let is_shared =
+            |&it: &IpAddr| std::ptr::eq(fair.queue(it, Way::Direct), fair.queue(it, Way::Detour));
+        // Any two meet in one queue of 1,024.
+        assert!(hosts.filter(is_shared).count() < 50);
     }
 }

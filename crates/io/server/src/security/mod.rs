@@ -47,7 +47,7 @@ use self::audit::AuditLog;
 pub use self::audit::describe_change;
 pub use self::authorizer::Authorizer;
 use self::fair_queue::HandshakeQueue;
-pub use self::pending_logins::{PendingLogin, PendingLogins};
+pub use self::pending_logins::{PendingLogin, PendingLogins, Way};
 pub use self::principal::{Principal, Protocol};
 use self::quota::QuotaUsage;
 use crate::Error;
@@ -90,7 +90,8 @@ struct SecuredState {
     /// Handshakes are expensive and anyone can start one, so they run on threads of their own.
     handshakes: Handle,
     handshake_queue: HandshakeQueue,
-    pending: Arc<PendingLogins>,
+    pending_direct: Arc<PendingLogins>,
+    pending_by_detour: Arc<PendingLogins>,
     /// Until when users are let in, as an instant of this process's clock. The control group's word
     /// that this node has the latest map puts it off.
     users_expire: AtomicU64,
@@ -116,7 +117,8 @@ impl Security {
             root: ArcSwapOption::from_pointee(read_root(dir)?),
             handshakes: handshakes()?,
             handshake_queue: HandshakeQueue::new(),
-            pending: Arc::new(PendingLogins::new(settings.memory_limit)),
+            pending_direct: PendingLogins::new(Way::Direct, settings.memory_limit).into(),
+            pending_by_detour: PendingLogins::new(Way::Detour, settings.memory_limit).into(),
             users_expire: AtomicU64::new(0),
             usage: Mutex::default(),
             sockets: FairPool::new(DescriptorLimit::of_process().for_clients()),
@@ -213,12 +215,16 @@ impl Security {
 
     /// Performs the TLS handshake, if this node is secured.
     pub async fn accept(self: &Arc<Self>, socket: TcpStream) -> io::Result<MaybeTlsStream> {
-        self.handshake(socket, false).await
+        self.handshake(socket, Way::Direct, false).await
     }
 
     /// Like [`Self::accept`], for the native port, which also serves gRPC.
-    pub async fn accept_native(self: &Arc<Self>, socket: TcpStream) -> io::Result<MaybeTlsStream> {
-        self.handshake(socket, true).await
+    pub async fn accept_native(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        way: Way,
+    ) -> io::Result<MaybeTlsStream> {
+        self.handshake(socket, way, true).await
     }
 
     /// Handles an error that came before a login. Malformed input goes to the audit log, which
@@ -240,6 +246,7 @@ impl Security {
     async fn handshake(
         self: &Arc<Self>,
         socket: TcpStream,
+        way: Way,
         serves_grpc: bool,
     ) -> io::Result<MaybeTlsStream> {
         let Some(secured) = &self.secured else { return Ok(MaybeTlsStream::plain(socket)) };
@@ -247,7 +254,7 @@ impl Security {
         let handshake = async move {
             let secured = security.secured.as_ref().expect("it never changes");
             let accept = secured.certificates.accept(socket, serves_grpc);
-            timeout(LOGIN_TIMEOUT, secured.handshake_queue.run(from, accept)).await?
+            timeout(LOGIN_TIMEOUT, secured.handshake_queue.run(from, way, accept)).await?
         };
         // Dropping a `JoinSet` aborts its task, so the socket closes if the caller gives up.
         let mut task = tokio::task::JoinSet::new();
@@ -258,10 +265,17 @@ impl Security {
     /// Registers a connection that has yet to log in. Keep the result until it has, and close the
     /// connection if the result expires.
     pub fn begin_login(&self, from: SocketAddr) -> PendingLogin {
-        match &self.secured {
-            Some(secured) => secured.pending.enter(from.ip(), LOGIN_TIMEOUT),
-            None => PendingLogin::default(),
-        }
+        self.begin_login_by(Way::Direct, from)
+    }
+
+    /// Like [`Self::begin_login`], for the port that detours reach.
+    pub fn begin_login_by(&self, way: Way, from: SocketAddr) -> PendingLogin {
+        let Some(secured) = &self.secured else { return PendingLogin::default() };
+        let pending = match way {
+            Way::Direct => &secured.pending_direct,
+            Way::Detour => &secured.pending_by_detour,
+        };
+        pending.enter(from.ip(), LOGIN_TIMEOUT)
     }
 
     /// The TLS settings with which this node connects to other nodes.

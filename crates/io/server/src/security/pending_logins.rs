@@ -1,7 +1,8 @@
 //! Bounds the connections that have yet to log in, in number and in time.
 //!
 //! When there are too many, the address that has the most loses its oldest. Refusing the newest
-//! instead would let one attacker keep everybody out, including peers.
+//! instead would let one attacker keep everybody out, including peers. Detours come from peers'
+//! addresses on behalf of any user, so they have a bound of their own.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
@@ -17,6 +18,14 @@ use tokio::time::{Instant, timeout_at};
 const PENDING_MAX: u64 = 8192;
 /// About the most memory that TLS holds for one connection.
 const CONNECTION_BYTES: u64 = 128 << 10;
+
+/// How a connection has come. Anybody may claim to have come by a detour, so it grants nothing.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Way {
+    Direct,
+    /// Another node copies a client's bytes, and the address is that node's.
+    Detour,
+}
 
 /// The connections of a node that have yet to log in.
 pub struct PendingLogins {
@@ -46,10 +55,12 @@ struct Registration {
 }
 
 impl PendingLogins {
-    /// Pending logins may take a quarter of the file descriptors, and an eighth of the memory.
-    pub fn new(memory_limit: u64) -> Self {
+    /// Direct logins may take a quarter of the file descriptors, and an eighth of the memory. Those
+    /// by detours may take an eighth as much again.
+    pub fn new(way: Way, memory_limit: u64) -> Self {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let limit = PENDING_MAX.min(descriptors / 4).min(memory_limit / 8 / CONNECTION_BYTES);
+        let limit = if way == Way::Detour { limit / 8 } else { limit };
         Self::with_limit(limit.max(1) as usize)
     }
 

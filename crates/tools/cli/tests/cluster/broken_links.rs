@@ -166,7 +166,5 @@ async fn a_client_commits_at_a_leader_that_only_other_nodes_reach() {
     Arc::make_mut(&mut map).version += 1000;
     let client = kore.client.to_builder().with_map(map);
     client.put(kore.key_on(0, "order"), "paid").await.unwrap();
-    let put =
-        client.with_timeout(Duration::from_secs(5)).put(kore.key_on(2, "order"), "paid").await;
-    assert!(put.is_ok(), "{put:?}");
+    client.put(kore.key_on(2, "order"), "paid").await.unwrap();
 }

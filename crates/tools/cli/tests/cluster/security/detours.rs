@@ -1,5 +1,7 @@
 //! A node copies bytes only for a caller that has logged in, and only to another member.
 
+use std::time::{Duration, Instant};
+
 use kore_client::Token;
 use kore_model::{Invalid, NodeId, NotAttempted};
 use kore_tls::{Connector, MaybeTlsStream};
@@ -15,9 +17,13 @@ const NONCE: Nonce = Nonce(7);
 
 /// Asks node 1 for a detour.
 async fn ask(kore: &Kore, token: &Token, to: u32) -> Result<(), NotAttempted> {
+    ask_under(NONCE, kore, token, to).await
+}
+
+async fn ask_under(nonce: Nonce, kore: &Kore, token: &Token, to: u32) -> Result<(), NotAttempted> {
     let mut socket = kore.tls(kore.nodes.address(0)).await;
     login::log_in(&mut socket, Some(token)).await.unwrap()?;
-    socket.write_all(&Request { to: NodeId(to), nonce: NONCE }.to_bytes()).await.unwrap();
+    socket.write_all(&Request { to: NodeId(to), nonce }.to_bytes()).await.unwrap();
     soon(login::read_response(&mut socket)).await.unwrap()
 }
 
@@ -67,4 +73,29 @@ async fn a_detour_serves_once_lends_no_rights_and_ends_with_its_token() {
     until_closed(detour).await;
     let is_ours = |it: &serde_json::Value| it.to_string().contains("detour to node 2 from");
     until("it is audited", async || kore.audit("admin.log").iter().any(is_ours)).await;
+}
+
+#[tokio::test]
+async fn silent_detours_push_out_no_login_from_the_address_that_they_go_through() {
+    const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
+    let mut kore = Kore::secured(3).await;
+    let token = kore.create_user("app", "read:table:*").await;
+    // Node 2 then has room for 200 direct logins, and for 25 by detours.
+    kore.limit_descriptors(800, 0);
+    kore.nodes.restart(1).unwrap();
+    kore.settle().await;
+    // It comes from the address of node 1, and is older than all the detours.
+    let (began, member) = (Instant::now(), kore.nodes.address(1));
+    let direct = TcpStream::connect(member).await.unwrap();
+    let mut detours: Vec<TcpStream> = Vec::new();
+    while !detours.first().is_some_and(|it| matches!(it.try_read(&mut [0]), Ok(0))) {
+        assert!(detours.len() < 400, "no detour was pushed out");
+        let nonce = Nonce(detours.len() as u128);
+        ask_under(nonce, &kore, &token, 2).await.unwrap();
+        let mut socket = TcpStream::connect(kore.nodes.address(0)).await.unwrap();
+        socket.write_all(&nonce.claim()).await.unwrap();
+        detours.push(socket);
+    }
+    let handshake = soon(kore.connector().handshake(direct, member)).await;
+    assert!(handshake.is_ok() || began.elapsed() >= LOGIN_TIMEOUT, "{:?}", handshake.err());
 }
