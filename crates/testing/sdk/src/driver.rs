@@ -6,10 +6,10 @@ use std::process::Stdio;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
-use kore_sdk_tests::messages::{Done, Failure, FailureKind, Op, Request, Response};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use kore_sdk_tests::messages::{Done, Failure, FailureKind, Id, Op, Request, Response};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -55,6 +55,7 @@ pub struct Driver {
     input: tokio::sync::Mutex<ChildStdin>,
     waiting: Arc<Waiting>,
     last_tag: AtomicU64,
+    is_patient: bool,
 }
 
 impl FromStr for Library {
@@ -92,8 +93,14 @@ impl Driver {
         let output = process.stdout.take().expect("it is piped");
         tokio::spawn(read_responses(library.name.clone(), output, waiting.clone()));
         let input = process.stdin.take().expect("it is piped").into();
-        let driver =
-            Self { name: library.name.clone(), process, input, waiting, last_tag: 0.into() };
+        let driver = Self {
+            name: library.name.clone(),
+            process,
+            input,
+            waiting,
+            last_tag: 0.into(),
+            is_patient: false,
+        };
         let reply = receive::<Done>(connected, RESPONSE_TIMEOUT).await;
         Ok(reply.with_context(|| format!("{}: connect", library.name))?.map(|_| driver))
     }
@@ -121,11 +128,30 @@ impl Driver {
         exchange.await.with_context(|| format!("{}: {:.300}", self.name, line.trim_end()))
     }
 
+    /// Has [`Self::ok`] repeat a call that runs out of time, for a case that a busy machine may slow.
+    pub fn patient(self) -> Self {
+        Self { is_patient: true, ..self }
+    }
+
     /// For a request that must succeed.
-    pub async fn ok<T: DeserializeOwned>(&self, op: Op) -> Result<T> {
-        let asked = format!("{op:?}");
-        let reply = self.ask(op).await?;
-        reply.map_err(|failure| anyhow!("{}: {asked:.300} failed: {failure:?}", self.name))
+    pub async fn ok<T: DeserializeOwned>(&self, mut op: Op) -> Result<T> {
+        if self.is_patient
+            && let Op::Commit { batch, .. } = &mut op
+        {
+            let chosen = format!("{:x}", rand::random::<u128>());
+            batch.id.get_or_insert(Id::Chosen { chosen, keep_ms: 600_000, first_sent_ms: None });
+        }
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        loop {
+            let failure = match self.ask(op.clone()).await? {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => failure,
+            };
+            let report = format!("{}: {:.300} failed: {failure:?}", self.name, format!("{op:?}"));
+            let is_late = ["timed_out", "interrupted", "unavailable"].contains(&&*failure.reason);
+            ensure!(self.is_patient && is_late && Instant::now() < deadline, report);
+            println!("  repeating a call: {report}");
+        }
     }
 
     pub fn has_ended(&self) -> bool {

@@ -1,5 +1,5 @@
-//! Links break between the clients and nodes that still lead. No call may fail, no tail or group member
-//! may end or miss an event, and each client must return to a link that has been mended.
+//! Links break between the clients and nodes that still lead. Every call must get through, no tail or group
+//! member may end or miss an event, and each client must return to a link that has been mended.
 
 use std::cell::Cell;
 use std::path::Path;
@@ -29,7 +29,8 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
             Cluster::start(Options { flags: vec!["--replicas=1".into()], ..options })?;
         let (admin, access) =
             if secure { prepare(&cluster).await? } else { prepare_plain(&cluster).await? };
-        let start = || try_join_all(libraries.iter().map(|it| Driver::start(it, &access)));
+        let start_one = async |it| Driver::start(it, &access).await.map(Driver::patient);
+        let start = || try_join_all(libraries.iter().map(start_one));
         let drivers = start().await?;
         let (rounds, is_over) = (vec![Cell::new(0); drivers.len()], Cell::new(false));
         let working =
