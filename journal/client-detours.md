@@ -25,6 +25,13 @@ The claim is in the clear. Whoever copies it from the wire within its three seco
 The member sees the other node's address. Passing the client's on would need a channel that the member trusts. So the other node's audit log has the
 client's address, with the address and port that the member's log shows.
 
+**The other node marks each connection with a first byte.** Without that, the member counted it under that node's address, which is a peer's. With room for 512 pending logins,
+600 silent detours closed a connection from the peer's own address, and 600 direct connections did not. They also shared the peer's queue for TLS handshakes.
+
+- Marked logins have a bound of their own, and their own queues. A bucket for each address within the one bound would have given a user of forty nodes forty shares.
+- A connection counts as direct until its mark arrives. So the member looks for the mark before it counts, and the other node opens only 32 at once to each member.
+- Anybody can send the mark. It gains them the smaller bound, in which they push out their own logins first.
+
 ## When to take one
 
 A first design raced a detour against each dial. On paper it failed twice. A cut on an open connection shows only when that is closed, after 2.4 s for a
@@ -49,4 +56,8 @@ They are the conformance suite's `cut_links`, and `security::detours` on real pr
 a node that was cut from all of its clients counted its retransmissions as packet loss, and gave up its leaderships. With one replica, only a detour gets past.
 
 In two runs with debug builds on a busy machine, the slowest of all libraries' calls, tails and members had gone on 1.4 to 2.1 s after each cut. No call failed.
+The case repeats a call that runs out of time, under its ID, so that a slow machine cannot fail it.
+
+Failover showed no clear change. With three nodes and 1,000 clients, writes paused for 377 ms without detours and 205 with them after a kill, and for 240 and 213 after a freeze. Each is one run.
+No run has tried a node that upgrades while it carries detours, a removed member, or the cap of 4,096.
 What a detour carries, and what searches cost a cluster with thousands of clients, was not measured.
