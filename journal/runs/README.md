@@ -51,4 +51,4 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [what-the-disk-bears](what-the-disk-bears.md) | Can the main job reach 160,000 a second on the VM's disk? | No. The disk stalls every 35 s once 8 GB of distinct bytes are written, with or without Kore. | Measurements. |
 | [forty-machines-with-budgets](forty-machines-with-budgets.md) | Do forty machines carry the job through three failures, with budgets and relays? | Not on hosts that took up to half of some nodes. No answer was wrong. | Measurements. |
 | [promises-with-upgrades](promises-with-upgrades.md) | Do the promises hold with upgrades by one command, and the new rows and locks? | Every run on real processes passed. Four simulated seeds failed, two of them for causes that are not known. | A record. |
-| [forty-machines-old-and-new](forty-machines-old-and-new.md) | Were the hosts worse, or the build? | |
+| [forty-machines-old-and-new](forty-machines-old-and-new.md) | Were the hosts worse, or the build? | The hosts. But the build failed more updates in a stall, and held readers back. |

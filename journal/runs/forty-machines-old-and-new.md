@@ -1,5 +1,7 @@
 # Two builds in turn on forty machines
 
+**Result.** On the same machines the two builds take the same CPU and packets, so the last run was lost to its hosts. The present build fails more updates when a node stalls, and its readers are later.
+
 ## The questions
 
 1. [The last run](forty-machines-with-budgets.md) failed 31% of its updates at 250,000 a second, on hosts that took many cores. `aee78dda` [once failed 0.2%](where-the-time-goes.md). Were the hosts worse, or is the build? If it is the build, why?
