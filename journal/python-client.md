@@ -61,3 +61,21 @@ under 20 ms. In the sitting with 2, 4 and 512 in flight, it was 582/s for Rust, 
 the blocking client. In the other, Rust had 1,819/s, and Python missed the limit even with 8, at 25 ms. So the busy machine set
 those figures, and the CPU times say more: at their peak rates, asyncio takes about 4 times Rust's, and the blocking client
 about 8 times Rust's at the same concurrency. A Python process runs on one core, so a faster gateway needs more processes.
+
+## Why threads are slow
+
+A user measured 615 updates a second from threads, and 6,800 with asyncio. We ran a get and a put against one node, with
+CPython 3.11, one run of 3 s each, on six cores of a busy machine.
+
+| 64 in flight | updates a second | client's CPU, µs | thread switches for an update |
+|---|--:|--:|--:|
+| asyncio | 12,700 | 78 | 0 |
+| threads | 1,770 | 642 | 19 |
+| threads, which wake the loop only if its queue was empty | 3,340 | 295 | 5 |
+| threads, with the process pinned to one core | 6,570 | 152 | 5 |
+
+**The interpreter's lock is the cause.** Each call wakes the loop by a system call, which lets go of that lock. It then moves to
+another core, and the loop handles one call at a time, where asyncio sends many in one write. More threads add nothing.
+
+We left the shared wake-up out. A Ctrl-C between queueing a call and waking the loop would hang every later call, and it still
+gives only a quarter of asyncio's rate. The README says to use asyncio, or more processes.
