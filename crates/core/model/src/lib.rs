@@ -41,6 +41,7 @@ mod snapshot;
 pub mod start_offsets;
 mod tier;
 mod time;
+mod totals_merge;
 mod traceparent;
 pub mod transaction;
 
@@ -89,3 +90,4 @@ pub use tier::{TierChange, TierCommand, TierObject, TierUpdate};
 pub use time::{
     ClockState, ClockStatus, CopyDate, Instant, LeapSums, SkippedTime, TimeOrigin, Timestamp,
 };
+pub use totals_merge::TotalsMerge;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{
     Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, Request,
-    RequestId, Scan, ScanDetail, ScanView, Write,
+    RequestId, Scan, ScanDetail, ScanView, TotalsMerge, Write,
 };
 
 /// The longest name of a table, stream or group. It is Kafka's limit for a topic.
@@ -210,9 +210,7 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
         );
     }
     scan.query.compile()?;
-    if !scan.query.is_empty() || scan.detail == ScanDetail::Totals {
-        return malformed("this node does not serve queries");
-    }
+    check_query_fits_detail(scan)?;
     if scan.query.index.is_some() {
         return malformed("this node does not serve look-ups in an index");
     }
@@ -222,8 +220,26 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
     if is_new && !scan.cursor.is_empty() {
         return malformed("a scan with a cursor must name its first page's snapshot, or be live");
     }
-    // A cursor is a stored key, which is a few bytes longer than the key.
-    at_most("a cursor's size in bytes", scan.cursor.len(), 2 * KEY_BYTES).map(drop)
+    // A cursor is a stored key, which is a few bytes longer than the key. That of merged totals has one
+    // for each group that is being read.
+    let keys = if scan.merges_totals() { 2 * TotalsMerge::WIDTH } else { 2 };
+    at_most("a cursor's size in bytes", scan.cursor.len(), keys * KEY_BYTES).map(drop)
+}
+
+/// No part of a query may be ignored.
+fn check_query_fits_detail(Scan { query, detail, .. }: &Scan) -> Result<(), Invalid> {
+    match detail {
+        ScanDetail::Count if !query.is_empty() => {
+            malformed("to count the rows that match a query, ask for its totals")
+        }
+        ScanDetail::Totals if !query.select.is_empty() || query.index.is_some() => {
+            malformed("totals have no rows, so they select no fields and use no index")
+        }
+        ScanDetail::Rows | ScanDetail::Keys if !query.sums.is_empty() => {
+            malformed("a scan that returns rows has no sums; ask for its totals")
+        }
+        _ => Ok(()),
+    }
 }
 
 #[inline]

@@ -121,7 +121,7 @@ pub struct ScannedRow {
     pub key: Bytes,
     pub routing_key: Option<Bytes>,
     pub row: Row,
-    /// The size of the value, even if the value is left out.
+    /// The size of the value, or of its selected fields, even if the value is left out.
     pub value_bytes: u32,
 }
 
@@ -232,7 +232,7 @@ impl Scan {
     /// so its default is the shortest.
     pub fn snapshot_lease(&self) -> Duration {
         match self.lease {
-            Duration::ZERO if self.detail != ScanDetail::Count => limits::SNAPSHOT_LEASE,
+            Duration::ZERO if self.has_rows() => limits::SNAPSHOT_LEASE,
             lease => lease.max(limits::SNAPSHOT_LEASE_MIN),
         }
     }
@@ -263,7 +263,17 @@ impl Scan {
             }
             span => span == ScanSpan::Table,
         };
-        wants_order && self.routing_key.is_none() && self.detail != ScanDetail::Count
+        self.merges_totals() || (wants_order && self.routing_key.is_none() && self.has_rows())
+    }
+
+    /// Whether it asks for the [totals of all partitions](crate::TotalsMerge).
+    pub fn merges_totals(&self) -> bool {
+        self.detail == ScanDetail::Totals
+            && matches!(self.span, ScanSpan::Automatic | ScanSpan::Table)
+    }
+
+    fn has_rows(&self) -> bool {
+        matches!(self.detail, ScanDetail::Rows | ScanDetail::Keys)
     }
 
     /// Which of two keys the scan returns first.
@@ -276,14 +286,15 @@ impl Scan {
         self.cursor.is_empty() || self.compare(key, unqualify(&self.cursor)).is_gt()
     }
 
-    fn is_bounded(&self) -> bool {
+    pub fn is_bounded(&self) -> bool {
         !self.from.is_empty() || self.to.is_some()
     }
 
     /// Whether the scan asks for this key, wherever its cursor is.
     pub fn matches(&self, key: &[u8], routing_key: Option<&[u8]>) -> bool {
-        key.starts_with(&self.prefix)
-            && key >= &self.from[..]
+        // `memcmp` is slow on the dangling pointer of an empty slice.
+        (self.prefix.is_empty() || key.starts_with(&self.prefix))
+            && (self.from.is_empty() || key >= &self.from[..])
             && self.to.as_deref().is_none_or(|to| key < to)
             && self.routing_key.as_deref().is_none_or(|wanted| routing_key == Some(wanted))
     }

@@ -127,6 +127,8 @@ pub(crate) enum LocalMessage {
         shard: WorkerId,
         map_version: u64,
     },
+    /// A shard tells itself that scans wait for its budget. Its other inputs come first.
+    RenewScanBudget,
 }
 
 /// A group that a shard leads. Colder groups sort first.

@@ -59,6 +59,7 @@ mod table;
 mod tears;
 mod tier;
 mod time;
+mod totals;
 mod ttl_start;
 mod txn_record;
 mod unload;
@@ -95,6 +96,7 @@ pub use sub_batch::{
     AddLocking, IdLifetime, Kinds, Op, OpKind, RequestIdPart, SubBatch, SubBatchHeader,
     SubBatchRef, SubBatchWriter,
 };
+pub use totals::snapshot_to_add_up;
 pub use ttl_start::CommitTime;
 pub use txn_record::{Participant, Participants, TxnRecord};
 pub use unordered::Unordered;

@@ -16,13 +16,17 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
+use kore_model::query::{CompiledQuery, Totals};
 use kore_model::{Layout, Row, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, TableId};
 use kore_model::{PartitionId, ScanSpan, limits, unqualify};
 
 use crate::intent::IntentState;
-use crate::snapshots::{Snapshot, delta_of, writes_to};
+use crate::snapshots::{Snapshot, SnapshotKey, delta_of, writes_to};
 use crate::table::{KeyRange, OrderedKey, RowRef, Sorting, Table};
+use crate::totals::STEP_BYTES;
 use crate::{ApplyPosition, BatchPart, Collection, RaftGroupState, ReadTime, SubBatch};
+
+pub(crate) const QUERY_IS_CHECKED: &str = "a scan is checked before it reaches a shard";
 
 /// The result of trying to read a page from the applied state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -126,6 +130,15 @@ impl RaftGroupState {
         self.dropped_orders.release(Self::SCAN_STEPS_MAX)
     }
 
+    /// Why no page of the snapshot can be read now, if none can.
+    pub(crate) fn snapshot_obstacle(&self, key @ (_, table): SnapshotKey) -> Option<PageRead> {
+        match self.has_snapshot(key) {
+            _ if self.has_dropped(Collection::Table(table)) => Some(PageRead::Dropped),
+            true => self.ready_snapshot(key).is_none().then_some(PageRead::Wait),
+            false => Some(PageRead::Expired),
+        }
+    }
+
     /// Why the page cannot be read now, if there is a reason that takes no steps to find.
     fn obstacle(
         &self,
@@ -135,10 +148,7 @@ impl RaftGroupState {
         time: ReadTime,
     ) -> Option<PageRead> {
         if let ScanView::Snapshot(snapshot) = scan.view {
-            return match self.has_snapshot((snapshot, id)) {
-                true => self.ready_snapshot((snapshot, id)).is_none().then_some(PageRead::Wait),
-                false => Some(PageRead::Expired),
-            };
+            return self.snapshot_obstacle((snapshot, id));
         }
         let is_live = scan.view == ScanView::Live;
         match self.writers_of(id, |key| is_wanted(scan, key, self.layout)).min() {
@@ -224,6 +234,8 @@ fn read_page(
         return PageRead::Found(page, steps);
     };
     let (mut last, mut page_bytes) = (None::<&OrderedKey>, 0);
+    let query = scan.query.compile().expect(QUERY_IS_CHECKED);
+    page.totals = (scan.detail == ScanDetail::Totals).then(|| Totals::new(scan.query.sums.len()));
     page.is_done = true;
     for key in keys {
         let is_full = page.rows.len() == scan.rows_max() || page_bytes >= limits::SCAN_BYTES;
@@ -245,7 +257,14 @@ fn read_page(
         if let Some(obstacle) = obstacle(row, steps) {
             return obstacle;
         }
-        page_bytes += add_row(row, size, scan, &mut page);
+        steps += if query.reads_values() { row.value.len() / STEP_BYTES } else { 0 };
+        match &mut page.totals {
+            Some(totals) => query.add_to(totals, row.value),
+            None if query.matches(row.value) => {
+                page_bytes += add_row(row, size, scan, &query, &mut page)
+            }
+            None => {}
+        }
     }
     if let Some(last) = last {
         page.cursor = Bytes::copy_from_slice(last.stored());
@@ -254,21 +273,29 @@ fn read_page(
 }
 
 /// Adds the row to the page, and returns how many bytes that took.
-fn add_row(row: RowRef, stored_bytes: usize, scan: &Scan, page: &mut ScanPage) -> usize {
+pub(crate) fn add_row(
+    row: RowRef,
+    stored_bytes: usize,
+    scan: &Scan,
+    query: &CompiledQuery,
+    page: &mut ScanPage,
+) -> usize {
     let (bytes, routing_key) = unqualify(row.key);
     page.count += 1;
     page.stored_bytes += stored_bytes as u64;
+    let selected = query.project(row.value);
+    let value_bytes = selected.as_ref().map_or(row.value.len(), Vec::len) as u32;
     let value = match scan.detail {
         ScanDetail::Count | ScanDetail::Totals => return 0,
         ScanDetail::Keys => Bytes::new(),
-        ScanDetail::Rows => Bytes::copy_from_slice(row.value),
+        ScanDetail::Rows => selected.map_or_else(|| Bytes::copy_from_slice(row.value), Bytes::from),
     };
     let size = row.key.len() + value.len();
     page.rows.push(ScannedRow {
         key: Bytes::copy_from_slice(bytes),
         routing_key: routing_key.map(Bytes::copy_from_slice),
         row: Row { value, version: row.version, expires: row.expires },
-        value_bytes: row.value.len() as u32,
+        value_bytes,
     });
     size
 }

@@ -50,6 +50,10 @@ pub(crate) struct Snapshots {
 pub(crate) struct Snapshot {
     mark: Mark,
     pub sizes: PartitionSizes,
+    /// Its rows were all in slots below this.
+    slot_bound: u32,
+    /// Tells this replica's copy from the others, whose rows have other slots.
+    copy_name: Option<u64>,
     /// The rows that its batches wrote only after it was taken.
     late_rows: BTreeMap<OrderedKey, Option<SavedRow>>,
     late_bytes: usize,
@@ -96,6 +100,11 @@ impl Snapshots {
     pub fn clear(&mut self) {
         *self = Self { last_mark: self.last_mark, ..Self::default() };
     }
+
+    /// The name of this replica's copy of a snapshot that is ready. It is the first that was offered.
+    pub fn name_copy(&mut self, key: SnapshotKey, offered: u64) -> u64 {
+        *self.ready.get_mut(&key).expect("it is ready").copy_name.get_or_insert(offered)
+    }
 }
 
 impl Snapshot {
@@ -106,6 +115,36 @@ impl Snapshot {
             Some(saved) => saved.map(|row| row.with_key(key.stored())),
             None => table.get_with_size(key.stored()),
         }
+    }
+
+    /// Passes each slot's row to `visit`, and then each late row, until that returns false. They are
+    /// numbered, and it begins at `from`. Returns where to go on, unless it has passed them all.
+    pub fn visit_rows(
+        &self,
+        table: &Table,
+        from: u64,
+        mut visit: impl FnMut(Option<RowRef>) -> bool,
+    ) -> Option<u64> {
+        let bound = u64::from(self.slot_bound);
+        let slots = from.min(bound) as u32..self.slot_bound;
+        let old = table.old_rows().expect("the table has the snapshot's mark");
+        let mut changed = old.changed_slots(slots.clone(), self.mark).peekable();
+        for slot in slots {
+            let row = match changed.next_if(|(it, _)| *it == slot) {
+                Some((_, Some(key))) if !self.late_rows.contains_key(key) => {
+                    self.row(key, table).map(|(row, _)| row)
+                }
+                Some(_) => None,
+                None => table.row_in(slot),
+            };
+            if !visit(row) {
+                return Some(u64::from(slot) + 1);
+            }
+        }
+        let mut late = (bound + 1..).zip(&self.late_rows).skip_while(|(next, _)| *next <= from);
+        let last =
+            late.find(|(_, (key, row))| !visit(row.as_ref().map(|it| it.with_key(key.stored()).0)));
+        last.map(|(next, _)| next)
     }
 
     fn include(&mut self, reserved: Version, write: LateWrite, table: &Table) {
@@ -276,7 +315,8 @@ impl RaftGroupState {
         self.snapshots.last_mark.0 += 1;
         let (mark, sizes) = (self.snapshots.last_mark, table.sizes().clone());
         table.mark(mark);
-        Some(Snapshot { mark, sizes, late_rows: BTreeMap::new(), late_bytes: 0 })
+        let (slot_bound, late_rows) = (table.slot_bound(), BTreeMap::new());
+        Some(Snapshot { mark, sizes, slot_bound, copy_name: None, late_rows, late_bytes: 0 })
     }
 
     /// The intents that have voted to write a wanted key of the table, and are not yet applied.

@@ -8,6 +8,8 @@
 //! - they include every transfer that was acknowledged before the scan began, or before any included
 //!   one was sent, so the scan is of one instant.
 
+mod queries;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ use bytes::Bytes;
 use kore_model::{Add, Batch, Event, Expect, Key, Name, PartitionId, Scan, ScannedRow};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+
+pub use self::queries::BalancesFrom;
 
 const ACCOUNTS: usize = 6;
 /// A bound that no balance reaches. It only changes how an add locks.

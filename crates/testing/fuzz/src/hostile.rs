@@ -7,6 +7,7 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
+use kore_model::query::{Comparison, Predicate, Query};
 use kore_model::transaction::{
     Publication, TransactionBatch, TransactionKey, TransactionPart, TransactionRequest,
     TransactionTable, staged_row,
@@ -111,7 +112,12 @@ impl Hostile<'_> {
             routing_key: self.maybe(Self::anything)?,
             cursor: self.maybe(Self::anything)?.unwrap_or_default(),
             limit: self.number()? as u32,
-            detail: *self.0.choose(&[ScanDetail::Rows, ScanDetail::Keys, ScanDetail::Count])?,
+            detail: *self.0.choose(&[
+                ScanDetail::Rows,
+                ScanDetail::Keys,
+                ScanDetail::Count,
+                ScanDetail::Totals,
+            ])?,
             view: *self.0.choose(&[
                 ScanView::NewSnapshot,
                 ScanView::NewPartitionSnapshot,
@@ -119,7 +125,22 @@ impl Hostile<'_> {
                 ScanView::Live,
             ])?,
             lease: Duration::from_millis(self.number()?),
-            query: Default::default(),
+            query: self.maybe(Self::query)?.unwrap_or_default(),
+        })
+    }
+
+    fn query(&mut self) -> Result<Query> {
+        let mut text = |likely: &[&str]| match self.0.arbitrary()? {
+            true => self.0.choose(likely).map(|&it| it.to_owned()),
+            false => self.0.arbitrary(),
+        };
+        let [path, selected, summed] = [(); 3].map(|()| text(&["", "/a", "/a/0"]));
+        let value = text(&["1", "-1e-9", "\"a\"", "null"])?;
+        let comparison = *self.0.choose(&Comparison::ALL)?;
+        let filter = vec![Predicate { path: path?, comparison, value }];
+        Ok(match self.0.arbitrary()? {
+            true => Query { filter, select: vec![selected?], ..Query::default() },
+            false => Query { filter, sums: vec![summed?], ..Query::default() },
         })
     }
 

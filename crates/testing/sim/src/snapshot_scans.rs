@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_bank::{Bank, TransferId};
+use kore_bank::{BalancesFrom, Bank, TransferId};
 use kore_control::MetadataChange;
 use kore_model::{
-    Invalid, Name, PageMerge, PartitionId, Request, RequestId, Response, Retention, Scan,
-    ScanDetail, ScanPage, ScanView, ScannedRow, SnapshotAnswer, SnapshotId, limits,
+    Catalog, Invalid, Name, PageMerge, PartitionId, Request, RequestId, Response, Retention, Scan,
+    ScanDetail, ScanPage, ScanView, ScannedRow, SnapshotAnswer, SnapshotId, TotalsMerge, limits,
 };
 use kore_node::{Caller, CutProgress, SnapshotCut};
 
@@ -71,6 +71,10 @@ enum Stage {
     Merging(Scan, Box<PageMerge>),
     /// The two banks' rows together must be as many as the snapshot's count says.
     Counting(SnapshotId),
+    /// The rows of a snapshot have been checked, and its sum must agree with them.
+    Adding(BalancesFrom, Scan, Box<TotalsMerge>),
+    /// So must a filtered scan, which has found these rows so far.
+    Filtering(BalancesFrom, Scan, Vec<ScannedRow>),
 }
 
 impl SnapshotScans {
@@ -146,7 +150,9 @@ impl SnapshotScans {
             Stage::Cutting(_) => true,
             Stage::Reading(scan) => scan.view == ScanView::NewSnapshot,
             Stage::Resting => reader.deadline < world.now() + Duration::from_millis(60),
-            Stage::Merging(..) | Stage::Counting(_) => false,
+            // Rows that move between the pages of a sum must count once.
+            Stage::Adding(..) => true,
+            Stage::Merging(..) | Stage::Counting(_) | Stage::Filtering(..) => false,
         };
         let is_dense = self.readers.iter().any(is_taking);
         let bank = self.rng.within(0..self.banks.len());
@@ -283,9 +289,52 @@ impl SnapshotScans {
                         }
                         (reader.completed, self.completed) =
                             (reader.completed + 1, self.completed + 1);
-                        Stage::Resting
+                        let least = self.rng.pick(&[None, None, Some(-500), Some(1)]);
+                        let (query, view) = (BalancesFrom(least), ScanView::Snapshot(id));
+                        let limit = rows as u32 / catalog.layout().group_count() / 3 + 1;
+                        let mut scan = query.filter(Scan { view, limit, ..Scan::new(TABLE) });
+                        match self.rng.within(0..4) {
+                            0 => Stage::Filtering(query, scan, Vec::new()),
+                            1 => Stage::Resting,
+                            _ => {
+                                (scan.detail, scan.query.sums) =
+                                    (ScanDetail::Totals, vec!["".into()]);
+                                Stage::adding(query, scan, catalog)
+                            }
+                        }
                     }
                     None => Stage::Counting(id),
+                }
+            }
+            // Each round is a page, so all that has been added up passes through a cursor.
+            Stage::Adding(query, scan, mut merge) => {
+                let asked: Vec<_> = merge.requests().map(|it| it.partition).collect();
+                for (partition, answer) in asked.into_iter().zip(answers) {
+                    page(answer).map(|it| merge.add(partition, it));
+                }
+                match merge.finish() {
+                    ScanPage { totals: Some(totals), .. } => {
+                        query.check_totals(&reader.rows, &totals).map_err(Violation)?;
+                        tracing::debug!(target: "rare", "a sum was checked");
+                        Stage::Resting
+                    }
+                    ScanPage { cursor, .. } => {
+                        Stage::adding(query, Scan { cursor, ..scan }, catalog)
+                    }
+                }
+            }
+            Stage::Filtering(query, mut scan, mut found) => {
+                if let Some(page) = answers.pop().and_then(page) {
+                    found.extend(page.rows);
+                    scan.partition.0 += u32::from(page.is_done);
+                    scan.cursor = if page.is_done { "".into() } else { page.cursor };
+                }
+                if scan.partition.0 < catalog.partitions {
+                    Stage::Filtering(query, scan, found)
+                } else {
+                    query.check_rows(&reader.rows, &found).map_err(Violation)?;
+                    tracing::debug!(target: "rare", "a filter was checked");
+                    Stage::Resting
                 }
             }
         };
@@ -301,7 +350,12 @@ impl SnapshotScans {
                 let steps = cut.round().iter().map(|it| Request::Snapshot(it.clone().into()));
                 (steps.collect(), cut.timeout().min(TIMEOUT))
             }
-            Stage::Reading(scan) => (vec![Request::Scan(scan.clone().into())], TIMEOUT),
+            Stage::Reading(scan) | Stage::Filtering(_, scan, _) => {
+                (vec![Request::Scan(scan.clone().into())], TIMEOUT)
+            }
+            Stage::Adding(.., merge) => {
+                (merge.requests().map(|it| Request::Scan(it.into())).collect(), TIMEOUT)
+            }
             Stage::Merging(_, merge) => {
                 (merge.requests().map(|it| Request::Scan(it.clone().into())).collect(), TIMEOUT)
             }
@@ -330,6 +384,13 @@ impl SnapshotScans {
         self.requests += 1;
         self.unsent.insert((due, self.requests), (request, purpose));
         world.set_timer(due);
+    }
+}
+
+impl Stage {
+    fn adding(query: BalancesFrom, scan: Scan, catalog: &Catalog) -> Self {
+        let merge = TotalsMerge::new(scan.clone(), catalog.layout()).expect("the cursor is ours");
+        Self::Adding(query, scan, merge.into())
     }
 }
 

@@ -44,10 +44,14 @@ impl FieldReader {
         reader
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.paths == 0
+    }
+
     /// The fields, in the order of the paths. With no paths, it does not look at the value.
     pub fn read<'a>(&self, value: &'a [u8]) -> Found<'a> {
         let mut found = smallvec![None; self.paths];
-        if self.paths > 0 && self.try_read(value, &mut found).is_none() {
+        if !self.is_empty() && self.try_read(value, &mut found).is_none() {
             found.fill(None);
         }
         found

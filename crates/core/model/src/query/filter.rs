@@ -80,6 +80,35 @@ impl Predicate {
         Self { path: path.into(), comparison, value: value.into().to_string() }
     }
 
+    /// Reads one or more, joined by `and`. A path ends at the first symbol of a comparison.
+    pub fn parse_all(mut text: &str) -> Result<Vec<Self>, Invalid> {
+        let mut all = Vec::new();
+        loop {
+            let split = |(at, _)| {
+                let (path, rest) = text.split_at(at);
+                let after = |it: Comparison| Some((path, it, rest.strip_prefix(it.symbol())?));
+                Comparison::ALL.into_iter().find_map(after)
+            };
+            let (path, comparison, rest) = text.char_indices().find_map(split).ok_or_else(|| {
+                malformed(format!(
+                    "`{text:.100}` is not a path, one of = != < <= > >=, and a value, as in `/amount >= 100`"
+                ))
+            })?;
+            let mut values = serde_json::Deserializer::from_str(rest).into_iter::<&RawValue>();
+            let first = values.next().and_then(Result::ok);
+            let next =
+                first.and_then(|_| rest[values.byte_offset()..].trim_start().strip_prefix("and "));
+            let value = next.and(first).map_or(rest.trim(), RawValue::get);
+            let predicate = Self { path: path.trim().into(), comparison, value: value.into() };
+            predicate.compile()?;
+            all.push(predicate);
+            match next {
+                Some(next) => text = next,
+                None => return Ok(all),
+            }
+        }
+    }
+
     fn compile(&self) -> Result<FieldTest, Invalid> {
         let (path, mut scalar) = (self.path.parse()?, Vec::new());
         let literal = serde_json::from_str::<&RawValue>(&self.value);
@@ -97,20 +126,11 @@ impl Predicate {
 impl FromStr for Predicate {
     type Err = Invalid;
 
-    /// The path ends at the first symbol of a comparison.
     fn from_str(text: &str) -> Result<Self, Invalid> {
-        let split = |(at, _)| {
-            let (path, rest) = text.split_at(at);
-            let value = |it: Comparison| Some((it, rest.strip_prefix(it.symbol())?));
-            let (comparison, value) = Comparison::ALL.into_iter().find_map(value)?;
-            Some(Self { path: path.trim().into(), comparison, value: value.trim().into() })
-        };
-        let predicate = text.char_indices().find_map(split).ok_or_else(|| {
-            malformed(format!(
-                "`{text:.100}` is not a path, one of = != < <= > >=, and a value, as in `/amount >= 100`"
-            ))
-        })?;
-        predicate.compile().map(|_| predicate)
+        let only = <[Self; 1]>::try_from(Self::parse_all(text)?);
+        let [only] =
+            only.map_err(|_| malformed(format!("`{text:.100}` has several conditions")))?;
+        Ok(only)
     }
 }
 

@@ -72,6 +72,11 @@ impl CompiledQuery {
         &self.filter
     }
 
+    /// Whether it parses each value that it is given.
+    pub fn reads_values(&self) -> bool {
+        !self.reader.is_empty() || self.projection.is_some()
+    }
+
     /// Whether the filter holds for the value.
     pub fn matches(&self, value: &[u8]) -> bool {
         self.filter.judge(&self.reader.read(value)) == Some(true)

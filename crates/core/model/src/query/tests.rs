@@ -120,6 +120,17 @@ fn a_filter_leaves_out_and_counts_the_rows_that_it_cannot_judge() {
 }
 
 #[test]
+fn conditions_are_split_only_at_an_and_between_them() {
+    let parsed = Predicate::parse_all(r#"/a>=1 and /b and c != "x and <y>"  and = null"#).unwrap();
+    let texts = Vec::from_iter(parsed.iter().map(Predicate::to_string));
+    assert_eq!(texts, ["/a >= 1", r#"/b and c != "x and <y>""#, " = null"]);
+    for bad in ["", "/a = 1 or /b = 2", "/a = 1 and", "/a = 1 and ", "/a == 1", "/a = x and /b = 1"]
+    {
+        assert!(Predicate::parse_all(bad).is_err(), "{bad}");
+    }
+}
+
+#[test]
 fn sums_are_exact() {
     let sum = |values: &[&str]| totals(&[], "", values);
     let most = "9223372036854775807";

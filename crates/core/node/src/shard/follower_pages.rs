@@ -46,6 +46,12 @@ impl RaftGroupReplica {
         }
     }
 
+    /// The budget has room again. Returns whether the replica leads, and has scans that wait.
+    pub fn resume_scans(&mut self, cx: &mut Context) -> bool {
+        self.serve_follower_pages(cx);
+        self.leadership.state.as_ref().is_some_and(|it| !it.reads.scans.is_empty())
+    }
+
     /// Refuses those whose deadlines are at or before `time`.
     pub fn refuse_follower_pages(&mut self, time: Instant, cx: &mut Context) {
         for page in self.follower_pages.extract_if(.., |page| page.read.deadline <= time) {

@@ -570,6 +570,12 @@ impl Shard {
                 self.is_applying_trust = true;
                 self.replicas.visit_all(|_| true);
             }
+            LocalMessage::RenewScanBudget => {
+                let work = cx.state.work();
+                if cx.state.scan_budget.renew_if_idle(cx.now.instant, work) {
+                    self.replicas.visit_all(|replica| replica.resume_scans(cx));
+                }
+            }
             LocalMessage::Halt => self.is_halting = true,
             LocalMessage::ShedLeader(group) => {
                 self.with_replica(group.into(), |it| it.raft.shed_leadership(cx))

@@ -1,8 +1,8 @@
 //! Serves confirmed scans without stalling the shard, and builds and frees their indexes.
 //!
 //! A page of a scan costs as much as a thousand gets. So all of a shard's scans share a budget of
-//! steps, which is renewed every few milliseconds, and those that find it spent wait. See
-//! `journal/scans.md`.
+//! steps, which is renewed every few milliseconds, and those that find it spent wait. A shard that has
+//! little else to do renews it as soon as it has read its other inputs. See `journal/scans.md`.
 //!
 //! An unordered table's index gives way to writers. Once the node has no memory to spare, the index is
 //! freed whole, and its scans are refused meanwhile.
@@ -19,7 +19,9 @@ use kore_model::{
     Collection, Instant, Invalid, NotAttempted, Resource, Response, Scan, ScanPage, ScanView,
     SnapshotId, TableId,
 };
-use kore_partition::{ApplyPosition, PageRead, RaftGroupState, ReadTime, TimeBasis};
+use kore_partition::{
+    ApplyPosition, PageRead, RaftGroupState, ReadTime, TimeBasis, snapshot_to_add_up,
+};
 use rand::Rng;
 
 use super::leader_state::BUSY;
@@ -27,6 +29,7 @@ use super::reads::PendingRead;
 use super::snapshot_leases::SnapshotLeases;
 use crate::context::Context;
 use crate::job::ReadQuery;
+use crate::local_message::LocalMessage;
 use crate::snapshot_cut::{PAUSE_MAX, rest_after};
 
 /// What even an empty page counts for.
@@ -136,7 +139,9 @@ impl Scanner {
             if now < pending.retry_at || !cx.state.scan_budget.has_room(now) {
                 return true;
             }
-            let needs_index = !scan.counts_whole_table();
+            let is_ordered = cx.state.map.catalog.ordered_tables.contains(table);
+            let added_up = snapshot_to_add_up(scan, *table, is_ordered);
+            let needs_index = !scan.counts_whole_table() && added_up.is_none();
             let is_evicted = matches!(self.indexes.get(table), Some(IndexUse::Evicted(_)));
             if needs_index && (is_evicted || cx.is_short_of(cx.id(), Resource::Memory)) {
                 let refusal = NotAttempted::NearLimit { node: cx.id(), resource: Resource::Memory };
@@ -148,7 +153,10 @@ impl Scanner {
                 return true;
             }
             let index_bytes = state.scan_index_bytes(*table);
-            let read = state.scan(*table, scan, pending.began, pending.time);
+            let read = match added_up {
+                Some(snapshot) => state.add_up(snapshot, scan, cx.state.rng.random()),
+                None => state.scan(*table, scan, pending.began, pending.time),
+            };
             cx.state.limits.memory.spend(state.scan_index_bytes(*table) - index_bytes);
             if let PageRead::Found(_, steps)
             | PageRead::Overdue(steps)
@@ -192,6 +200,9 @@ impl Scanner {
             }
             false
         });
+        if !scans.is_empty() && cx.state.scan_budget.ask_for_renewal() {
+            cx.send_local(cx.state.worker, LocalMessage::RenewScanBudget);
+        }
         let is_over = |it: &mut Drain| now >= it.until || !scans.iter().any(|it| it.is_draining);
         if let Some(Drain { began, until, .. }) = self.drain.take_if(is_over) {
             self.rests_until = now + rest_after(now.min(until) - began);

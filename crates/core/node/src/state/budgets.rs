@@ -15,14 +15,23 @@ const EARNED_PER_BYTE: i64 = 2;
 /// node has about four leaders' nodes sending to it.
 const SENDERS: u64 = 4;
 const BYTES_PER_SECOND_MIN: u64 = 16 << 20;
-/// A shard does [`RaftGroupState::SCAN_STEPS_MAX`] steps in this time, and at most one page more.
+/// A shard does [`RaftGroupState::SCAN_STEPS_MAX`] steps in this time, and at most one page more, unless
+/// it is idle.
 const BUDGET_PERIOD: Duration = Duration::from_millis(5);
+/// A shard is idle below this much [work](crate::context::WorkerState::work) in a millisecond. Its scans
+/// alone make about a third of that.
+const IDLE_WORK_PER_MS: u128 = 30;
 
 /// The steps that a shard's scans have taken lately.
 #[derive(Debug, Default)]
 pub(crate) struct ScanBudget {
     since: Instant,
     spent: usize,
+    /// Whether the shard has been asked to renew it early.
+    has_asked: bool,
+    is_idle: bool,
+    /// When `is_idle` was judged, and the shard's work until then.
+    judged: (Instant, u64),
 }
 
 impl ScanBudget {
@@ -32,9 +41,28 @@ impl ScanBudget {
 
     pub fn has_room(&mut self, now: Instant) -> bool {
         if now - self.since >= BUDGET_PERIOD {
-            *self = Self { since: now, spent: 0 };
+            (self.since, self.spent, self.has_asked) = (now, 0, false);
         }
         self.spent < RaftGroupState::SCAN_STEPS_MAX
+    }
+
+    /// Whether it is spent, and [`Self::renew_if_idle`] has yet to be asked for.
+    pub fn ask_for_renewal(&mut self) -> bool {
+        self.spent >= RaftGroupState::SCAN_STEPS_MAX
+            && !std::mem::replace(&mut self.has_asked, true)
+    }
+
+    /// Returns whether it has been renewed. `work` is all that the shard has ever done.
+    pub fn renew_if_idle(&mut self, now: Instant, work: u64) -> bool {
+        let (elapsed, done) = (now - self.judged.0, work - self.judged.1);
+        if elapsed >= BUDGET_PERIOD {
+            self.is_idle = u128::from(done) < IDLE_WORK_PER_MS * elapsed.as_millis();
+            self.judged = (now, work);
+        }
+        if self.is_idle {
+            (self.since, self.spent, self.has_asked) = (now, 0, false);
+        }
+        self.is_idle
     }
 }
 

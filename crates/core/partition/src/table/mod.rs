@@ -5,6 +5,7 @@ mod expire;
 mod expiries;
 mod key_range;
 mod old_rows;
+mod old_slots;
 mod order;
 mod page;
 mod row;
@@ -176,7 +177,18 @@ impl Table {
 
     /// The memory that its rows would take as old rows.
     pub fn copy_bytes(&self) -> usize {
-        self.bytes() + self.len() * old_rows::ENTRY_BYTES
+        self.bytes() + self.len() * (old_rows::ENTRY_BYTES + old_slots::SLOT_BYTES)
+    }
+
+    /// A number above that of every slot that has a row.
+    pub fn slot_bound(&self) -> u32 {
+        (self.store.page_bound() * page::SLOTS_MAX as usize).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// The row that the slot with this number has now, if any.
+    #[inline]
+    pub fn row_in(&self, slot: u32) -> Option<RowRef<'_>> {
+        self.store.row_in(slot)
     }
 
     pub fn old_rows(&self) -> Option<&OldRows> {
@@ -334,16 +346,25 @@ impl Table {
     }
 
     #[cold]
-    fn save_old_row(&mut self, key: &[u8]) {
-        if let Some(mut old) = self.old_rows.take() {
-            old.save(key, self.layout, self.get_with_size(key));
-            self.old_rows = Some(old);
+    fn insert_under_snapshot(&mut self, row: RowRef) -> SlotId {
+        let mut old = self.old_rows.take().expect("the caller has checked that");
+        let before = self.locate(self.index.hash_bytes(row.key), row.key).1;
+        old.save(row.key, self.layout, before.map(|(_, row, size)| (row, size)));
+        let slot_before = before.map(|(slot_id, ..)| slot_id);
+        let slot_id = self.insert(row);
+        if let Some(slot_id) = slot_before {
+            old.save_slot(slot_id.number(), self.layout, Some(row.key));
         }
+        if slot_before != Some(slot_id) {
+            old.save_slot(slot_id.number(), self.layout, None);
+        }
+        self.old_rows = Some(old);
+        slot_id
     }
 
     fn insert(&mut self, row: RowRef) -> SlotId {
         if self.old_rows.is_some() {
-            self.save_old_row(row.key);
+            return self.insert_under_snapshot(row);
         }
         let hash = self.index.hash_bytes(row.key);
         let (place, old) = self.locate(hash, row.key);
@@ -403,6 +424,7 @@ impl Table {
         if let Some(old) = &mut self.old_rows {
             let row = self.store.get(slot_id);
             old.save(row.key, self.layout, Some((row, self.store.size(slot_id))));
+            old.save_slot(slot_id.number(), self.layout, Some(row.key));
         }
         self.index.remove(hash, |it| it == slot_id).expect("it was found");
         if let Some(order) = &mut self.order {
@@ -419,6 +441,10 @@ impl Table {
         self.store.compact(|key, from, to| {
             let slot_id = self.index.find_mut(self.index.hash_bytes(key), |it| it == from);
             *slot_id.expect("the moved row is in the index") = to;
+            if let Some(old) = &mut self.old_rows {
+                old.save_slot(from.number(), self.layout, Some(key));
+                old.save_slot(to.number(), self.layout, None);
+            }
             if let Some(order) = &mut self.order {
                 order.insert(key);
             }

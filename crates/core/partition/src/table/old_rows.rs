@@ -7,12 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 
 use itertools::Either;
 use kore_model::{Layout, Timestamp, Version};
 use smallvec::SmallVec;
 
 use super::key_range::{KeyRange, OrderedKey, Sorting};
+use super::old_slots::OldSlots;
 use super::row::RowRef;
 
 /// About what the tree and the allocator add to a saved row's key and value.
@@ -31,15 +33,16 @@ pub(crate) struct SavedRow {
     pub stored_bytes: usize,
 }
 
-/// What one key held, in order of mark. `None` says that it had no row.
-type History = SmallVec<[(Mark, Option<SavedRow>); 1]>;
+/// What one key or slot held, in order of mark. `None` says that it had no row.
+pub(super) type History<T> = SmallVec<[(Mark, Option<T>); 1]>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct OldRows {
     marks: BTreeSet<Mark>,
-    keys: BTreeMap<OrderedKey, History>,
+    keys: BTreeMap<OrderedKey, History<SavedRow>>,
     /// Those of them that have a routing key, sorted by that.
     routed_keys: BTreeSet<OrderedKey>,
+    slots: OldSlots,
     bytes: usize,
     /// The highest [`super::Table::copy_bytes`] at any mark.
     pub copy_bytes: usize,
@@ -66,6 +69,30 @@ pub(crate) fn saved_bytes(key: &[u8], row: Option<&SavedRow>) -> usize {
     ENTRY_BYTES + key.len() + row.map_or(0, |row| row.value.len())
 }
 
+/// What was held at the mark, or `None` if that has not changed since.
+pub(super) fn held_at<T>(history: &History<T>, mark: Mark) -> Option<Option<&T>> {
+    let (_, held) = history.get(history.partition_point(|(saved, _)| *saved < mark))?;
+    Some(held.as_ref())
+}
+
+/// Removes what the snapshots with these marks cannot read, and passes that to `forget`.
+pub(super) fn retain_read<T>(
+    history: &mut History<T>,
+    marks: &BTreeSet<Mark>,
+    mut forget: impl FnMut(Option<&T>),
+) {
+    let mut earlier = Unbounded;
+    history.retain(|(mark, held)| {
+        let first_reader = marks.range((earlier, Unbounded)).next();
+        let is_read = first_reader.is_some_and(|reader| reader <= mark);
+        earlier = Excluded(*mark);
+        if !is_read {
+            forget(held.as_ref());
+        }
+        is_read
+    });
+}
+
 impl OldRows {
     pub fn add_mark(&mut self, mark: Mark) {
         assert!(self.marks.last() < Some(&mark), "a later snapshot has a higher mark");
@@ -85,16 +112,16 @@ impl OldRows {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.slots.bytes()
     }
 
     /// Whether [`Self::collect`] has work to do.
     pub fn is_collecting(&self) -> bool {
-        self.has_garbage || self.collected_to.is_some()
+        self.has_garbage || self.collected_to.is_some() || self.slots.collects_from.is_some()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.marks.is_empty() && self.keys.is_empty()
+        self.marks.is_empty() && self.bytes() == 0
     }
 
     /// Must be called before any change to the key, with its row and the row's size.
@@ -111,11 +138,25 @@ impl OldRows {
         }
     }
 
+    /// Must be called for each slot that a row is written to, moved to or taken from, with the key that
+    /// the slot held.
+    pub fn save_slot(&mut self, slot: u32, layout: Layout, held: Option<&[u8]>) {
+        let Some(&newest) = self.marks.last() else { return };
+        self.slots.save(slot, newest, || held.map(|key| OrderedKey::new(key, layout)));
+    }
+
+    /// Those of these slots that have changed since the mark, in order, with the keys that they then held.
+    pub fn changed_slots(
+        &self,
+        slots: Range<u32>,
+        mark: Mark,
+    ) -> impl Iterator<Item = (u32, Option<&OrderedKey>)> {
+        self.slots.changed(slots, mark)
+    }
+
     /// What the key held at the mark, or `None` if it has not changed since.
     pub fn at(&self, key: &OrderedKey, mark: Mark) -> Option<Option<&SavedRow>> {
-        let history = self.keys.get(key)?;
-        let (_, row) = history.get(history.partition_point(|(saved, _)| *saved < mark))?;
-        Some(row.as_ref())
+        held_at(self.keys.get(key)?, mark)
     }
 
     pub fn keys_in<'a>(
@@ -128,26 +169,21 @@ impl OldRows {
         }
     }
 
-    /// Visits up to `steps_max` keys, and frees the rows that no snapshot can read. To free millions
-    /// at once would stall the shard. Returns how many keys it visited.
+    /// Visits up to `steps_max` keys and slots, and frees the rows that no snapshot can read. To free millions
+    /// at once would stall the shard. Returns how many it visited.
     pub fn collect(&mut self, steps_max: usize) -> usize {
+        let steps = self.slots.collect(&self.marks, steps_max);
         let from = match self.collected_to.take() {
             Some(key) => Excluded(key),
-            None if std::mem::take(&mut self.has_garbage) => Unbounded,
-            None => return 0,
+            None if self.slots.collects_from.is_none() && std::mem::take(&mut self.has_garbage) => {
+                self.slots.collects_from = Some(0);
+                Unbounded
+            }
+            None => return steps,
         };
-        let (mut steps, mut emptied) = (0, Vec::new());
+        let (slot_steps, mut steps, mut emptied) = (steps, 0, Vec::new());
         for (key, history) in self.keys.range_mut((from, Unbounded)).take(steps_max) {
-            let mut earlier = Unbounded;
-            history.retain(|(mark, row)| {
-                let first_reader = self.marks.range((earlier, Unbounded)).next();
-                let is_read = first_reader.is_some_and(|reader| reader <= mark);
-                earlier = Excluded(*mark);
-                if !is_read {
-                    self.bytes -= saved_bytes(key.stored(), row.as_ref());
-                }
-                is_read
-            });
+            retain_read(history, &self.marks, |row| self.bytes -= saved_bytes(key.stored(), row));
             emptied.extend(history.is_empty().then(|| key.clone()));
             steps += 1;
             if steps == steps_max {
@@ -158,6 +194,6 @@ impl OldRows {
             self.keys.remove(key);
             key.by_routing_key().map(|it| self.routed_keys.remove(&it));
         }
-        steps
+        steps + slot_steps
     }
 }

@@ -41,6 +41,11 @@ impl SlotId {
         Self(page as u32 * SLOTS_MAX + slot as u32 % SLOTS_MAX)
     }
 
+    /// Its place among all of the table's slots.
+    pub fn number(self) -> u32 {
+        self.0
+    }
+
     fn split(self) -> (usize, usize) {
         ((self.0 / SLOTS_MAX) as usize, (self.0 % SLOTS_MAX) as usize)
     }
@@ -110,6 +115,14 @@ impl RowStore {
     pub fn keys_on(&self, page: usize) -> impl Iterator<Item = &[u8]> {
         let page = self.pages.get(page).into_iter();
         page.flat_map(|page| set_bits(page.used).map(|slot| RowRef::unpack_key(page.slot(slot))))
+    }
+
+    /// The row in the slot with this [number](SlotId::number), if it has one.
+    #[inline]
+    pub fn row_in(&self, number: u32) -> Option<RowRef<'_>> {
+        let (page, slot) = SlotId(number).split();
+        let page = self.pages.get(page).filter(|it| it.used >> slot & 1 == 1)?;
+        Some(RowRef::unpack(page.slot(slot)))
     }
 
     /// A number above that of every page.

@@ -42,6 +42,8 @@ fn a_fixed_set_passes_with_the_features_that_each_seed_draws() {
 fn every_scan_sees_one_instant_of_the_transfers() {
     let report = pass_with("--snapshots", Features { snapshots: true, ..Features::default() }, 40);
     assert!(report.scans > 10 * report.runs, "{report:?}");
+    assert!(report.rare_paths["a sum was checked"] > report.runs / 2);
+    assert!(report.rare_paths["a filter was checked"] > report.runs / 2);
 }
 
 #[test]
