@@ -4,6 +4,8 @@
 //! each. So the walk asks one partition at a time while pages come back full, and more at once while
 //! they do not. See `docs/tables.md` for what a scan promises.
 
+mod read_ahead;
+
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use kore_model::query::Totals;
 use kore_model::{
     Invalid, NodeId, NotAttempted, PartitionId, Request, Response, Scan, ScanDetail, ScanPage,
     ScanSpan, ScanView, ScannedRow, SnapshotId, limits,
@@ -19,6 +22,7 @@ use kore_model::{
 use kore_wire::CallOptions;
 use tokio::time::Instant;
 
+use self::read_ahead::ReadAhead;
 use crate::{Client, Error};
 
 /// The most partitions that one scan asks at once.
@@ -56,24 +60,33 @@ pub struct TableSize {
 impl Client {
     /// Reads every row that the scan matches, on all partitions, as of one instant unless the scan is
     /// [live](Scan::live). Keys are in order within each [span](ScanSpan).
-    /// To copy rows with their TTLs, use [`Self::scan_page`], which says if those times are in doubt.
+    /// To copy rows with their TTLs, use [`Self::scan_pages`], which says if those times are in doubt.
     pub fn scan(&self, scan: Scan) -> impl Stream<Item = Result<ScannedRow, Error>> + use<> {
+        self.scan_pages(scan).map_ok(|page| stream::iter(page.rows).map(Ok)).try_flatten()
+    }
+
+    /// Reads the same rows as [`Self::scan`], in pages that have no cursors. It reads ahead, on several
+    /// partitions at once, whose pages take turns.
+    pub fn scan_pages(&self, scan: Scan) -> impl Stream<Item = Result<TablePage, Error>> + use<> {
         let client = self.clone();
-        let pages = stream::try_unfold(Some(ScanCursor::default()), move |cursor| {
-            let (client, scan) = (client.clone(), scan.clone());
-            async move {
-                let Some(cursor) = cursor else { return Ok::<_, Error>(None) };
-                let TablePage { rows, next, .. } = client.scan_page(&scan, cursor).await?;
-                Ok(Some((stream::iter(rows).map(Ok), next)))
-            }
-        });
-        pages.try_flatten()
+        let begun = stream::once(ReadAhead::begin(client, scan));
+        begun.map_ok(|it| stream::try_unfold(it, ReadAhead::next)).try_flatten()
     }
 
     /// Reads up to [`Scan::limit`] rows from `cursor` on, across partitions. The default cursor is
     /// the start of the table. The scan's own partition and cursor are ignored.
     pub async fn scan_page(&self, scan: &Scan, cursor: ScanCursor) -> Result<TablePage, Error> {
-        let (partitions, began) = (self.partitions_of(scan), Instant::now());
+        self.walk(scan, cursor, self.partitions_of(scan)).await
+    }
+
+    /// Reads a page of these partitions.
+    async fn walk(
+        &self,
+        scan: &Scan,
+        cursor: ScanCursor,
+        partitions: Range<u32>,
+    ) -> Result<TablePage, Error> {
+        let began = Instant::now();
         cursor.check(scan, &partitions)?;
         let mut at = match cursor.partition.0 < partitions.start {
             true => cursor.start_of(partitions.start),
@@ -97,7 +110,9 @@ impl Client {
             width = WIDTH_MAX.min(2 * width);
             for page in try_join_all(pages).await? {
                 are_expiries_in_doubt |= page.are_expiries_in_doubt;
-                let is_long = page.is_merged || (!page.is_done && !page.rows.is_empty());
+                let is_long = page.is_merged
+                    || (!page.is_done && !page.rows.is_empty())
+                    || 2 * page.rows.len() > room;
                 let is_finished = at.advance(page, scan, &mut rows, &mut bytes);
                 width = if is_long { 1 } else { width };
                 if !is_finished || rows.len() == scan.rows_max() || bytes >= limits::SCAN_BYTES {
@@ -129,6 +144,23 @@ impl Client {
         let rest = stream::iter(partitions.skip(1)).map(|it| count_from(next.start_of(it)));
         let add = |sum: TableSize, (size, _)| std::future::ready(Ok(sum.plus(size)));
         rest.buffer_unordered(WIDTH_MAX).try_fold(first, add).await
+    }
+
+    /// Counts the rows that the scan matches, and adds up the numbers at each of these JSON Pointers,
+    /// as of one instant unless the scan is [live](Scan::live). No row leaves its node.
+    pub async fn totals(&self, scan: &Scan, sums: &[&str]) -> Result<Totals, Error> {
+        let mut scan = scan.clone().with_detail(ScanDetail::Totals);
+        scan.query.sums.extend(sums.iter().map(|&it| it.into()));
+        scan.partition = PartitionId(self.partitions_of(&scan).start);
+        (scan.span, scan.cursor) = (ScanSpan::Table, Bytes::new());
+        loop {
+            let page = self.read_page(scan.clone()).await?;
+            if let Some(totals) = page.totals {
+                return Ok(totals);
+            }
+            scan.view = page.snapshot.map_or(scan.view, ScanView::Snapshot);
+            scan.cursor = page.cursor;
+        }
     }
 
     /// Takes a snapshot of all partitions of the scan's table, and returns the scan bound to it.

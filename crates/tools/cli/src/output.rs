@@ -22,25 +22,54 @@ impl Output {
     /// Prints a result. Its text must end each of its own lines, so that an empty result prints
     /// nothing.
     pub fn print(self, result: &(impl Display + Serialize)) -> io::Result<()> {
-        let text =
-            if self.json { json_line(result)? } else { escape_controls(&result.to_string()) };
-        io::stdout().lock().write_all(text.as_bytes())
+        self.render([result])?.print()
+    }
+
+    /// Makes the text of many results, so that one write prints them all.
+    pub fn render(
+        self,
+        results: impl IntoIterator<Item: Display + Serialize>,
+    ) -> io::Result<Rendered> {
+        let mut text = Vec::new();
+        for result in results {
+            if self.json {
+                serde_json::to_writer(&mut text, &result)?;
+                text.push(b'\n');
+            } else {
+                write!(text, "{result}")?;
+            }
+        }
+        Ok(Rendered(escape_controls(String::from_utf8(text).map_err(io::Error::other)?)))
+    }
+}
+
+/// Results that are safe to print.
+pub struct Rendered(String);
+
+impl Rendered {
+    fn print(self) -> io::Result<()> {
+        io::stdout().lock().write_all(self.0.as_bytes())
+    }
+
+    /// Prints on another thread, so that the calls under way go on while a slow reader holds this up.
+    pub async fn print_aside(self) -> io::Result<()> {
+        tokio::task::spawn_blocking(|| self.print()).await?
     }
 }
 
 /// Prints a warning, a hint or an error on stderr.
 pub fn note(text: impl Display) {
     // With stderr gone, there is nowhere left to complain.
-    _ = writeln!(io::stderr(), "{}", escape_controls(&text.to_string()));
-}
-
-fn json_line(value: &impl Serialize) -> io::Result<String> {
-    Ok(escape_controls(&serde_json::to_string(value)?) + "\n")
+    _ = writeln!(io::stderr(), "{}", escape_controls(text.to_string()));
 }
 
 /// Escapes the characters that a terminal would act on. In JSON that can only be inside a string,
 /// where the escape means the same.
-fn escape_controls(text: &str) -> String {
+fn escape_controls(text: String) -> String {
+    // This does not stop early, so that it tests many bytes at once.
+    if text.bytes().fold(true, |all, byte| all & matches!(byte, b' '..=b'~' | b'\n' | b'\t')) {
+        return text;
+    }
     let mut safe = String::with_capacity(text.len());
     for c in text.chars() {
         if is_hazard(c) && !matches!(c, '\n' | '\t') {
@@ -105,7 +134,7 @@ mod tests {
     #[test]
     fn json_escapes_what_its_standard_leaves_raw() {
         let hostile = "\u{1b}\u{7f}\u{9b}\u{202e}";
-        let line = json_line(&hostile).unwrap();
+        let Rendered(line) = Output { json: true }.render([hostile]).unwrap();
         assert_eq!(line, "\"\\u001b\\u007f\\u009b\\u202e\"\n");
         assert_eq!(serde_json::from_str::<String>(&line).unwrap(), hostile);
     }

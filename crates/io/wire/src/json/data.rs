@@ -11,25 +11,23 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Bytes that can be read from JSON or from a command line, and written as JSON or as text.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-#[serde(into = "Json")]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JsonBytes(pub Bytes);
 
-#[derive(Serialize)]
-#[serde(untagged)]
-enum Json {
-    Text(String),
-    Binary { base64: String },
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Binary {
+    base64: String,
 }
 
-impl From<JsonBytes> for Json {
-    fn from(JsonBytes(bytes): JsonBytes) -> Self {
-        match str::from_utf8(&bytes) {
-            Ok(text) => Self::Text(text.into()),
-            Err(_) => Self::Binary { base64: BASE64_STANDARD.encode(bytes) },
+impl Serialize for JsonBytes {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match str::from_utf8(&self.0) {
+            Ok(text) => to.serialize_str(text),
+            Err(_) => Binary { base64: BASE64_STANDARD.encode(&self.0) }.serialize(to),
         }
     }
 }
@@ -55,11 +53,6 @@ impl<'de> Visitor<'de> for BytesVisitor {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<JsonBytes, A::Error> {
-        #[derive(Deserialize)]
-        #[serde(deny_unknown_fields)]
-        struct Binary {
-            base64: String,
-        }
         let Binary { base64 } = Binary::deserialize(MapAccessDeserializer::new(map))?;
         Ok(JsonBytes(BASE64_STANDARD.decode(base64).map_err(A::Error::custom)?.into()))
     }
@@ -80,6 +73,12 @@ impl From<JsonBytes> for Bytes {
 /// Writes one line of text with backslash escapes, from which the exact bytes can be recovered.
 impl fmt::Display for JsonBytes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_shown = |all, byte: &u8| all & matches!(byte, b' '..=b'~') & (*byte != b'\\');
+        if self.0.iter().fold(true, is_shown)
+            && let Ok(text) = str::from_utf8(&self.0)
+        {
+            return f.write_str(text);
+        }
         for chunk in self.0.utf8_chunks() {
             for c in chunk.valid().chars() {
                 if c == '\\' || is_hazard(c) {

@@ -3,3 +3,4 @@
 pub mod data;
 pub mod document;
 pub mod duration;
+pub mod totals;

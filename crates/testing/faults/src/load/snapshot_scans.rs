@@ -1,4 +1,4 @@
-//! Drives [`kore_bank`] through the client library: transfers, and scans and counts that must each
+//! Drives [`kore_bank`] through the client library: transfers, and scans, counts and sums that must each
 //! see one instant of them. A scan may fail during a fault, but one that ends must be exact.
 
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use futures::TryStreamExt;
-use kore_bank::Bank;
+use kore_bank::{BalancesFrom, Bank};
 use kore_client::{Client, Error};
 use kore_model::{Outcome, Scan, ScannedRow};
 use parking_lot::Mutex;
@@ -133,7 +133,21 @@ impl Shared {
         if count.is_some() && rand::random_ratio(1, 3) {
             verdict = verdict.and(self.merge_whole_table(&scan).await.unwrap_or(Ok(())));
         }
+        if count.is_some() {
+            verdict = verdict.and(self.query(scan, &rows).await.unwrap_or(Ok(())));
+        }
         Ok(verdict)
+    }
+
+    /// Filters and adds up the snapshot that has these rows.
+    async fn query(&self, scan: Scan, rows: &[ScannedRow]) -> Result<Result<()>, Error> {
+        let query = BalancesFrom(rand::random::<bool>().then(|| rand::random_range(-500..500)));
+        let scan = query.filter(scan);
+        if let Err(why) = query.check_totals(rows, &self.client.totals(&scan, &[""]).await?) {
+            return Ok(Err(anyhow!(why)));
+        }
+        let found: Vec<ScannedRow> = self.client.scan(scan).try_collect().await?;
+        Ok(query.check_rows(rows, &found).map_err(|why| anyhow!(why)))
     }
 
     /// Reads all of the scan's snapshot in key order. The first bank is on one partition, so a merge must ask

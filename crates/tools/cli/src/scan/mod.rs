@@ -1,21 +1,25 @@
-//! The verbs of `kore table` that take many rows: `scan`, `count`, `export` and `import`.
+//! The verbs of `kore table` that take many rows: `scan`, `count`, `sum`, `export` and `import`.
 
 mod import;
 
 use std::fmt;
 use std::time::Duration;
 
-use kore_client::{Client, ScanCursor, TablePage, TableSize};
+use futures::TryStreamExt;
+use kore_client::{Client, Predicate, Query, ScanCursor, TablePage, TableSize};
 use kore_model::{Name, Scan, ScanDetail, ScannedRow, Version, limits};
+use kore_wire::json::totals::{JsonSum, JsonTotals};
 use serde::Serialize;
 
 use crate::connection::Connection;
 use crate::data::JsonBytes;
 use crate::failure::{Failure, Kind};
-use crate::output::{Output, Time, columns, count, note, or_dash};
+use crate::output::{Output, Rendered, Time, columns, count, note, or_dash};
 
 /// A person reads one page before asking for the next.
 const BROWSING_LEASE: Duration = Duration::from_secs(300);
+/// How many pages of an export are turned into text at once, each on a thread.
+const RENDERERS: usize = 4;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -24,10 +28,11 @@ pub enum Verb {
 Examples:
   kore table scan orders --prefix order/ --limit 20
   kore table scan orders --from order/2 --to order/9 --reverse
-  kore table scan accounts --routing-key merchant/3 --keys-only")]
+  kore table scan accounts --routing-key merchant/3 --keys-only
+  kore table scan orders --where '/amount >= 100' --select /merchant,/amount")]
     Scan {
         #[command(flatten)]
-        rows: Selection,
+        rows: Listing,
         /// Show the size of each value, and not the value
         #[arg(long)]
         keys_only: bool,
@@ -42,9 +47,20 @@ Examples:
     /// Count rows, and the bytes that they take, as of one instant
     #[command(after_help = "Example:\n  kore table count orders --prefix order/")]
     Count(Selection),
+    /// Add up fields of JSON values exactly, as of one instant
+    #[command(
+        after_help = "Example:\n  kore table sum orders /amount /fee --where '/status = \"paid\"'"
+    )]
+    Sum {
+        #[command(flatten)]
+        rows: Selection,
+        /// The fields, as JSON Pointers. An empty one is the whole value, such as a counter
+        #[arg(value_name = "PATH", required = true)]
+        paths: Vec<String>,
+    },
     /// Print every row as a line of JSON, as of one instant
     #[command(after_help = "Example:\n  kore table export orders")]
-    Export(Selection),
+    Export(Listing),
     /// Put the rows of an export, or of a JSON or CSV file, into a table, replacing any with the same keys
     #[command(after_help = "\
 Examples:
@@ -79,6 +95,22 @@ pub struct Selection {
     /// 1m for export]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "live")]
     lease: Option<Duration>,
+    /// Only the rows whose JSON value meets this, such as '/amount >= 100 and /status = "paid"'
+    #[arg(long = "where", value_name = "CONDITIONS", value_parser = Predicate::parse_all)]
+    filter: Vec<std::vec::Vec<Predicate>>,
+}
+
+/// The rows to print, and what to print of them.
+#[derive(clap::Args)]
+pub struct Listing {
+    #[command(flatten)]
+    selection: Selection,
+    /// Only these fields of each JSON value, such as /amount,/card/country
+    #[arg(long, value_name = "PATHS", value_delimiter = ',')]
+    select: Vec<String>,
+    /// Find the rows in this index, and list them in its order
+    #[arg(long, value_name = "NAME")]
+    index: Option<Name>,
 }
 
 #[derive(Serialize)]
@@ -107,12 +139,16 @@ struct Size {
     stored_bytes: u64,
 }
 
+/// A count of the rows that meet conditions, with any sums.
+#[derive(Serialize)]
+struct Report(JsonTotals);
+
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         let client = connection.open().await?;
         match self {
             Self::Scan { mut rows, keys_only, limit, cursor } => {
-                rows.lease.get_or_insert(BROWSING_LEASE);
+                rows.selection.lease.get_or_insert(BROWSING_LEASE);
                 let detail = if keys_only { ScanDetail::Keys } else { ScanDetail::Rows };
                 let (scan, mut lines) = (rows.into_scan().with_detail(detail), Vec::new());
                 let mut cursor = Some(cursor.unwrap_or_default());
@@ -129,33 +165,51 @@ impl Verb {
                 }
                 Ok(())
             }
+            Self::Sum { rows, paths } => add_up(&client, rows, paths, output).await,
+            Self::Count(rows) if !rows.filter.is_empty() => {
+                add_up(&client, rows, Vec::new(), output).await
+            }
             Self::Count(rows) => {
                 let TableSize { rows, stored_bytes } = client.count(&rows.into_scan()).await?;
                 Ok(output.print(&Size { rows, stored_bytes })?)
             }
             Self::Export(rows) => {
-                export(&client, &rows.into_scan()).await.map_err(Failure::of_export)
+                export(&client, rows.into_scan()).await.map_err(Failure::of_export)
             }
             Self::Import(import) => import.run(&client, output).await,
         }
     }
 }
 
-async fn export(client: &Client, scan: &Scan) -> Result<(), Failure> {
-    let (mut cursor, mut exported) = (Some(ScanCursor::default()), 0);
-    while let Some(from) = cursor {
-        let TablePage { rows, next, are_expiries_in_doubt } = client.scan_page(scan, from).await?;
+async fn add_up(
+    client: &Client,
+    rows: Selection,
+    paths: Vec<String>,
+    output: Output,
+) -> Result<(), Failure> {
+    let mut scan = rows.into_scan();
+    scan.query.sums = paths;
+    let totals = client.totals(&scan, &[]).await?;
+    Ok(output.print(&Report(JsonTotals::new(&scan.query.sums, totals)))?)
+}
+
+async fn export(client: &Client, scan: Scan) -> Result<(), Failure> {
+    let render = async |TablePage { rows, are_expiries_in_doubt, .. }| {
         if are_expiries_in_doubt {
             let why =
                 "cluster time is in doubt, so an import could end the rows that have a TTL early";
             return Err(Failure::new(Kind::NotAttempted, why)
                 .advise("Correct the clocks, or accept them: see `kore cluster status`."));
         }
-        (cursor, exported) = (next, exported + rows.len());
-        for row in rows {
-            Output { json: true }.print(&Line::new(row, true))?;
-        }
-    }
+        let (count, lines) = (rows.len(), rows.into_iter().map(|row| Line::new(row, true)));
+        let text = tokio::task::spawn_blocking(|| Output { json: true }.render(lines));
+        Ok((count, text.await.expect("rendering does not panic")?))
+    };
+    let pages = client.scan_pages(scan).err_into().map_ok(render).try_buffered(RENDERERS);
+    let print = async |exported, (count, text): (usize, Rendered)| {
+        Ok::<_, Failure>(text.print_aside().await.map(|()| exported + count)?)
+    };
+    let exported = pages.try_fold(0, print).await?;
     note(format!("Exported {}.", count(exported, "row")));
     Ok(())
 }
@@ -167,7 +221,15 @@ impl Selection {
         let scan = scan.from_key(self.from.unwrap_or_default());
         let scan = Scan { to: self.to.map(Into::into), is_reversed: self.reverse, ..scan };
         let scan = Scan { routing_key: self.routing_key.map(Into::into), ..scan };
+        let scan = self.filter.into_iter().flatten().fold(scan, Scan::matching);
         if self.live { scan.live() } else { scan }
+    }
+}
+
+impl Listing {
+    fn into_scan(self) -> Scan {
+        let scan = self.selection.into_scan();
+        Scan { query: Query { select: self.select, index: self.index, ..scan.query }, ..scan }
     }
 }
 
@@ -214,5 +276,23 @@ impl fmt::Display for Page {
 impl fmt::Display for Size {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}, stored in {} bytes", count(self.rows as usize, "row"), self.stored_bytes)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(JsonTotals { rows, left_out, sums }) = self;
+        write!(f, "{}", count(*rows as usize, "row"))?;
+        if *left_out > 0 {
+            write!(f, ", leaving out {left_out} that the conditions could not be tested on")?;
+        }
+        writeln!(f)?;
+        let cells = |JsonSum { path, total, left_out }: &JsonSum| {
+            [path.clone(), total.clone(), left_out.to_string()]
+        };
+        match sums.is_empty() {
+            true => Ok(()),
+            false => columns(f, ["FIELD", "SUM", "ROWS LEFT OUT"], sums.iter().map(cells)),
+        }
     }
 }

@@ -1,12 +1,14 @@
 //! `kore stream fetch` and `kore stream tail`.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_client::{Client, ConsumerRecord, Error, Fetch, ReadPosition, Record, Start};
-use kore_model::{Header, Name, Offset, StreamPartition, Timestamp};
+use kore_client::{Client, ConsumerRecord, Error, Fetch, Page, ReadPosition, Record, Start};
+use kore_model::{Header, Name, Offset, StreamId, StreamPartition, Timestamp};
 use serde::Serialize;
+use tokio::task::JoinHandle;
 
 use super::End;
 use crate::connection::Connection;
@@ -17,6 +19,8 @@ use crate::output::{Output, Time, count, note, or_dash};
 
 /// Enough to ask 512 partitions for their ends in two round trips.
 const ENDS_IN_FLIGHT: usize = 256;
+/// How many partitions' first pages are read while another is printed.
+const PARTITIONS_AHEAD: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Selection {
@@ -73,13 +77,20 @@ impl Reading {
     pub async fn fetch(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         let client = connection.open().await?;
         let (mut wanted, mut first_id) = (self.limit.unwrap_or(usize::MAX), None);
-        for End { partition, offset: end } in self.selection.ends(&client).await? {
-            let start = self.start().unwrap_or(Start::OLDEST);
-            let mut fetch = Fetch::new(self.selection.stream.clone(), partition, start);
-            while wanted > 0 && !matches!(fetch.from.start, Start::Offset(next) if next >= end) {
-                let page = client.fetch(fetch.clone()).await?;
-                // The stream may have been dropped and made again since the last page.
-                let id = client.map().catalog.stream(&fetch.stream)?.id;
+        let start = self.start().unwrap_or(Start::OLDEST);
+        let begin = |End { partition, offset: end }| {
+            let fetch = Fetch::new(self.selection.stream.clone(), partition, start);
+            let first = read_ahead(&client, &fetch, end);
+            (partition, end, fetch, first)
+        };
+        let mut ends = self.selection.ends(&client).await?.into_iter().map(begin);
+        let mut begun = VecDeque::new();
+        while wanted > 0 {
+            begun.extend(ends.by_ref().take(PARTITIONS_AHEAD - begun.len()));
+            let Some((partition, end, mut fetch, mut next)) = begun.pop_front() else { break };
+            while let Some(reading) = next.take_if(|_| wanted > 0) {
+                let (page, id) = reading.await.expect("a fetch does not panic")?;
+                // The stream may have been dropped and made again since another page.
                 if *first_id.get_or_insert(id) != id {
                     let why = format!("{} was dropped while it was being read", fetch.stream);
                     return Err(Failure::new(Kind::NotAttempted, why));
@@ -88,11 +99,14 @@ impl Reading {
                     let lag = format!("the replica serving partition {partition} is far behind");
                     return Err(Failure::new(Kind::NotAttempted, lag).advise(CHECK_NODES));
                 }
-                for record in page.records().take(wanted) {
-                    output.print(&Line::new(partition, record.map_err(Error::from)?))?;
-                    wanted -= 1;
-                }
                 (fetch.from.start, fetch.wait) = (Start::Offset(page.next), connection.timeout);
+                next = read_ahead(&client, &fetch, end);
+                let mut failure = None;
+                let records = page.records().take(wanted);
+                let records = records.map_while(|it| it.map_err(|why| failure = Some(why)).ok());
+                let lines = records.inspect(|_| wanted -= 1).map(|it| Line::new(partition, it));
+                output.render(lines)?.print_aside().await?;
+                failure.map_or(Ok(()), |why| Err(Error::from(why)))?;
             }
         }
         Ok(())
@@ -119,6 +133,21 @@ impl Reading {
     fn start(&self) -> Option<Start> {
         self.from.map(|offset| Start::Offset(Offset(offset))).or(self.since.map(Start::Time))
     }
+}
+
+/// Begins to read a page and its stream's ID, unless the fetch starts at `end` or beyond.
+fn read_ahead(
+    client: &Client,
+    fetch: &Fetch,
+    end: Offset,
+) -> Option<JoinHandle<Result<(Page, StreamId), Error>>> {
+    let (client, fetch) = (client.clone(), fetch.clone());
+    let is_over = matches!(fetch.from.start, Start::Offset(next) if next >= end);
+    let read = async move {
+        let page = client.fetch(fetch.clone()).await?;
+        Ok((page, client.map().catalog.stream(&fetch.stream)?.id))
+    };
+    (!is_over).then(|| tokio::spawn(read))
 }
 
 pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {

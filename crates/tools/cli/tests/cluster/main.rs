@@ -68,6 +68,7 @@ mod outages;
 mod outcomes;
 mod overload;
 mod patching;
+mod queries;
 mod racks;
 mod raft_groups;
 mod random;

@@ -15,7 +15,9 @@ use super::tables::{self, BatchParameters, GetParameters};
 /// headers and its body would do for a batch.
 pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> [bool; 3] {
     let takes_query = Uri::try_from(target).is_ok_and(|uri| {
-        let scan = |it: Query<ScanParameters>| it.prefix().is_ok() & it.cursor().is_ok();
+        let scan = |it: Query<ScanParameters>| {
+            it.prefix().is_ok() & it.cursor().is_ok() & it.query().is_ok()
+        };
         Query::<BatchParameters>::try_from_uri(&uri).is_ok()
             | Query::<GetParameters>::try_from_uri(&uri).is_ok()
             | Query::try_from_uri(&uri).is_ok_and(scan)

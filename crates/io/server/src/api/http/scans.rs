@@ -1,4 +1,4 @@
-//! The routes that list and count a table's rows. The node walks the partitions for the caller.
+//! The routes that list, count and add up a table's rows. The node walks the partitions for the caller.
 
 use std::time::Duration;
 
@@ -10,15 +10,17 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use kore_client::{Client, Error, ScanCursor, TablePage, TableSize};
 use kore_control::{Permission, Right};
-use kore_model::{NotAttempted, Scan, ScanDetail, ScanView, ScannedRow, limits};
+use kore_model::query::{self, Predicate};
+use kore_model::{Name, NotAttempted, Scan, ScanDetail, ScanView, ScannedRow, Version, limits};
 use kore_wire::DEFAULT_TIMEOUT;
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::duration;
-use serde::Deserialize;
-use serde_json::{Value, json};
+use kore_wire::json::totals::JsonTotals;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use super::error::{HttpError, malformed};
-use super::{GatewayState, json_response, tables};
+use super::{GatewayState, json_response, rfc3339};
 use crate::api::{Api, TaskPermit};
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
@@ -50,6 +52,30 @@ pub struct ScanParameters {
     live: bool,
     #[serde(default, deserialize_with = "duration::optional")]
     lease: Option<Duration>,
+    #[serde(rename = "where")]
+    filter: Option<String>,
+    select: Option<String>,
+    sum: Option<String>,
+    index: Option<Name>,
+}
+
+/// The body of a page. It is written as it is, because to build a tree of it would take longer than the scan.
+#[derive(Serialize)]
+struct Page {
+    cursor: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    expiries_in_doubt: bool,
+    rows: Vec<ListedRow>,
+}
+
+#[derive(Serialize)]
+struct ListedRow {
+    expires: Option<String>,
+    key: JsonBytes,
+    routing_key: Option<JsonBytes>,
+    value: Option<JsonBytes>,
+    value_bytes: u32,
+    version: Version,
 }
 
 pub async fn page(
@@ -63,12 +89,9 @@ pub async fn page(
     let cursor = parameters.cursor()?;
     let TablePage { rows, next, are_expiries_in_doubt } =
         client.scan_page(&scan, cursor).await.map_err(failure)?;
-    let rows: Vec<_> = rows.into_iter().map(|it| row(it, parameters.keys_only)).collect();
-    let mut page = json!({ "rows": rows, "cursor": next.map(|it| it.to_string()) });
-    if are_expiries_in_doubt {
-        page["expiries_in_doubt"] = true.into();
-    }
-    Ok(json_response(&page))
+    let rows = rows.into_iter().map(|it| ListedRow::new(it, parameters.keys_only)).collect();
+    let cursor = next.map(|it| it.to_string());
+    Ok(json_response(&Page { cursor, expiries_in_doubt: are_expiries_in_doubt, rows }))
 }
 
 pub async fn count(
@@ -82,10 +105,16 @@ pub async fn count(
         return Err(malformed("a count has no cursor and no limit"));
     }
     let (client, scan, _permit) = admit(api, &principal, table, &parameters)?;
-    let counted = tokio::time::timeout(parameters.timeout(), client.count(&scan)).await;
+    let count = async {
+        if !scan.query.is_empty() {
+            return Ok(json!(JsonTotals::new(&scan.query.sums, client.totals(&scan, &[]).await?)));
+        }
+        let TableSize { rows, stored_bytes } = client.count(&scan).await?;
+        Ok(json!({ "rows": rows, "stored_bytes": stored_bytes }))
+    };
+    let counted = tokio::time::timeout(parameters.timeout(), count).await;
     let late = NotAttempted::Unavailable { partition: None };
-    let TableSize { rows, stored_bytes } = counted.map_err(|_| late)?.map_err(failure)?;
-    Ok(json_response(&json!({ "rows": rows, "stored_bytes": stored_bytes })))
+    Ok(json_response(&counted.map_err(|_| late)?.map_err(failure)?))
 }
 
 impl ScanParameters {
@@ -95,6 +124,16 @@ impl ScanParameters {
 
     pub fn cursor(&self) -> Result<ScanCursor, HttpError> {
         Ok(self.cursor.as_deref().map(str::parse).transpose()?.unwrap_or_default())
+    }
+
+    pub fn query(&self) -> Result<query::Query, HttpError> {
+        let paths = |list: &Option<String>| {
+            list.iter().flat_map(|it| it.split(',')).map(Into::into).collect()
+        };
+        let filter =
+            self.filter.as_deref().map(Predicate::parse_all).transpose()?.unwrap_or_default();
+        let (select, sums) = (paths(&self.select), paths(&self.sum));
+        Ok(query::Query { filter, select, sums, index: self.index.clone() })
     }
 
     fn timeout(&self) -> Duration {
@@ -136,6 +175,7 @@ fn admit(
         detail: if parameters.keys_only { ScanDetail::Keys } else { ScanDetail::Rows },
         view: if parameters.live { ScanView::Live } else { ScanView::NewSnapshot },
         lease: parameters.lease.unwrap_or_default(),
+        query: parameters.query()?,
         ..Scan::new(table)
     };
     // These ask for one page at a time. A merge needs memory too, which waiting walks must not take.
@@ -154,13 +194,15 @@ fn failure(error: Error) -> HttpError {
     }
 }
 
-fn row(ScannedRow { key, routing_key, row, value_bytes }: ScannedRow, keys_only: bool) -> Value {
-    let mut fields = tables::row(row);
-    fields["key"] = json!(JsonBytes(key));
-    fields["routing_key"] = json!(routing_key.map(JsonBytes));
-    fields["value_bytes"] = json!(value_bytes);
-    if keys_only {
-        fields["value"] = Value::Null;
+impl ListedRow {
+    fn new(ScannedRow { key, routing_key, row, value_bytes }: ScannedRow, keys_only: bool) -> Self {
+        Self {
+            expires: row.expires.map(rfc3339),
+            key: JsonBytes(key),
+            routing_key: routing_key.map(JsonBytes),
+            value: (!keys_only).then_some(JsonBytes(row.value)),
+            value_bytes,
+            version: row.version,
+        }
     }
-    fields
 }
