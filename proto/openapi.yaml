@@ -188,6 +188,8 @@ paths:
         - { name: lease, in: query, description: "How long the snapshot lasts while no page is read, from `10s` to `10m`.", schema: { type: string, default: 1m } }
         - $ref: "#/components/parameters/live"
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+        - $ref: "#/components/parameters/where"
+        - { name: select, in: query, description: "JSON Pointers, with commas between. Each value becomes an object with only these fields.", schema: { type: string } }
         - { name: keys_only, in: query, description: Makes every `value` null., schema: { type: boolean, default: false } }
       responses:
         "200":
@@ -215,7 +217,7 @@ paths:
   /v1/tables/{table}/count:
     get:
       operationId: countRows
-      summary: Counts rows, and the bytes that they take on one replica.
+      summary: Counts rows, and the bytes that they take on one replica. With `where` or `sum` it gives exact sums in place of the bytes.
       parameters:
         - { name: table, in: path, required: true, schema: { type: string } }
         - { name: prefix, in: query, description: Only the keys that begin with this., schema: { type: string } }
@@ -227,6 +229,8 @@ paths:
         - { name: routing_key, in: query, description: Only the keys with this routing key., schema: { type: string } }
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/live"
+        - $ref: "#/components/parameters/where"
+        - { name: sum, in: query, description: "JSON Pointers, with commas between. The empty one is the whole value.", schema: { type: string } }
       responses:
         "200":
           description: The sum over all partitions, as of one instant unless it is `live`.
@@ -234,10 +238,20 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [rows, stored_bytes]
+                required: [rows]
                 properties:
                   rows: { type: integer, format: int64 }
                   stored_bytes: { type: integer, format: int64 }
+                  left_out: { type: integer, format: int64, description: The rows that the conditions could not be tested on. }
+                  sums:
+                    type: array
+                    items:
+                      type: object
+                      required: [path, total, left_out]
+                      properties:
+                        path: { type: string }
+                        total: { type: string, description: An exact decimal. }
+                        left_out: { type: integer, format: int64, description: The matching rows that have no number there. }
         default: { $ref: "#/components/responses/NotAttempted" }
   /v1/streams:
     get:
@@ -382,6 +396,11 @@ components:
       scheme: basic
       description: The token is the password, and the name is ignored.
   parameters:
+    where:
+      name: where
+      in: query
+      description: 'Only the rows whose JSON value meets this, such as `/amount >= 100 and /status = "paid"`.'
+      schema: { type: string }
     live:
       name: live
       in: query
