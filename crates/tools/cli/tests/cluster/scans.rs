@@ -169,7 +169,8 @@ async fn an_import_keeps_the_last_row_for_a_key_and_if_absent_the_first() {
 async fn an_export_is_complete_or_fails_if_nodes_die_in_the_middle() {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
-    put_all(&kore, (0..10_000).map(key), &[b'v'; 200]).await;
+    // An export reads about 6 MiB ahead of its reader, and this is three times that.
+    put_all(&kore, (0..10_000).map(key), &[b'v'; 2000]).await;
     let mut export_and_kill = |line: &str, node| {
         let mut export = kore.command(line);
         let mut export = export.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
