@@ -147,7 +147,8 @@ Read these five first:
 | [pacing](pacing.md) | What waits on a busy node? | Iterations and flushes keep one period, and leaders propose once in a round of several. | `period-by-load` keeps it only for crowded nodes. |
 | [pipeline-transport](pipeline-transport.md) | gRPC streams, or framed TCP? | The Rust client uses framed TCP, which costs about 60 µs less for each update. Nodes serve both. | Stands. |
 | [overload](overload.md) | How does a node survive twice its capacity? | Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which sheds load, as clients do too. Late votes limit a leader's batches in flight. | [overload-gate](overload-gate.md) replaced the shedding. |
-| [overload-gate](overload-gate.md) | How does overload cost only the excess? | Each shard finds the share of requests that keeps its queue short. Clients and nodes apply it by one ticket for each request. | Stands. Measured only at a small scale. |
+| [overload-gate](overload-gate.md) | How does overload cost only the excess? | Each shard finds the share of requests that keeps its queue short. Clients and nodes apply it by one ticket for each request. | Stands, but libraries now [hold what it refuses](stalls-are-not-overload.md). |
+| [stalls-are-not-overload](stalls-are-not-overload.md) | How does a stall or a surge only delay calls? | A library holds a refused call until the gate opens. A gate closes early only if the load has risen. | Stands. |
 | [cost-of-a-command](cost-of-a-command.md) | What does applying a command cost? | Cache misses, mostly. Sub-batches now stay encoded, which saved a quarter where we had aimed for two thirds. | Stands. |
 
 ## Consumers and clients

@@ -106,7 +106,7 @@ The rig is that of [slow-disks](slow-disks.md#what-was-measured), which also men
 
 Halving the queue's 30 and 60 ms, and starting 80 requests in an iteration, could not be told from the noise.
 
-**A library still does not retry a refusal.** Under a lasting overload, a retry only takes the place of a newer call, and makes both late. A short overload is what a retry would help with, and the queue waits that out.
+**A library still did not retry a refusal.** That [proved wrong](stalls-are-not-overload.md). Our reason was this. Under a lasting overload, a retry only takes the place of a newer call, and makes both late. A short overload is what a retry would help with, and the queue waits that out.
 What users lost by it was the gate closing for a disk, and that is mended.
 
 **No single rule was found for bulk loads.** Two clients that overload a node for good look just like a bulk load, until it has lasted. They still get three seconds of grace.

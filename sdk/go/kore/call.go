@@ -107,7 +107,7 @@ func (c *call) run() (result, error) {
 			continue
 		}
 		c.home = g
-		if share := c.share(); share < wholeShare {
+		if share, since := c.share(); share < wholeShare {
 			if c.unknown != "" {
 				c.ticket = 1
 			} else if c.ticket == 0 {
@@ -118,7 +118,10 @@ func (c *call) run() (result, error) {
 				}
 			}
 			if c.ticket > share {
-				return result{}, overloaded()
+				if err := c.holdBack(since); err != nil {
+					return result{}, err
+				}
+				continue
 			}
 		}
 		options := callOptions{timeout: (c.deadline - now) / 10 * 9, coordinator: noGroup, ticket: c.ticket}
@@ -167,8 +170,19 @@ func (c *call) run() (result, error) {
 	}
 }
 
-func (c *call) share() uint32 {
+func (c *call) share() (uint32, time.Duration) {
 	return c.client.router.shares.of(c.client.router.clusterMap.Load(), c.home, &c.request)
+}
+
+// holdBack pauses a call that overload has refused. It fails the call if it has no time left, or if the
+// overload had already outlasted its timeout when it began.
+func (c *call) holdBack(overloadedSince time.Duration) error {
+	c.ticket, c.lastRefusal = lastTicket, overloaded()
+	if c.began-overloadedSince >= c.deadline-c.began || monotonic()+holdPause >= c.retryCutoff {
+		return c.giveUp()
+	}
+	c.wait(nil, holdPause)
+	return nil
 }
 
 // awaitTurn returns when a repeat has got its turn, or should ask again.
@@ -260,9 +274,8 @@ func (c *call) prepareRetry(lost Reason, refusal *NotAttemptedError) error {
 		c.unknown = lost
 	} else if refusal.Invalid {
 		return c.handleInvalid(refusal, false)
-	} else if refusal.Reason == Busy && c.unknown == "" && c.share() < wholeShare {
-		// A retry would only take the place of a new call.
-		return refusal
+	} else if share, since := c.share(); refusal.Reason == Busy && c.unknown == "" && share < wholeShare {
+		return c.holdBack(since)
 	} else if isFree = refusal.Reason == notLeader; !isFree {
 		c.lastRefusal, pause = refusal, refusal.RetryAfter
 	}

@@ -22,7 +22,7 @@ import * as pb from "./messages.js";
 import type { Pipeline } from "./pipeline.js";
 import { RepeatPacer } from "./repeats.js";
 import type { Router } from "./router.js";
-import { drawTicket, overloaded, REPEAT_PAUSE, WHOLE_SHARE } from "./shares.js";
+import { drawTicket, HOLD_PAUSE, LAST_TICKET, type Limit, overloaded, REPEAT_PAUSE, WHOLE_SHARE } from "./shares.js";
 import type { RequestId } from "./values.js";
 import { backoff, monotonic, Notifier, RetryBudget } from "./waiting.js";
 
@@ -149,8 +149,8 @@ class Call {
         continue;
       }
       this.#home = group;
-      const share = this.#share(now);
-      if (share < WHOLE_SHARE) {
+      const limit = this.#limit(now);
+      if (limit.share < WHOLE_SHARE) {
         if (this.#unknown) {
           this.#ticket = 1;
         } else if (!this.#ticket) {
@@ -161,7 +161,10 @@ class Call {
             continue;
           }
         }
-        if (this.#ticket > share) throw overloaded();
+        if (this.#ticket > limit.share) {
+          await this.#holdBack(limit);
+          continue;
+        }
       }
       const node = router.findLeader(group);
       if (!node?.pipeline) {
@@ -201,8 +204,20 @@ class Call {
     }
   }
 
-  #share(now: number): number {
+  #limit(now: number): Limit {
     return this.#router.shares.of(now, this.#router.map, this.#home, this.request);
+  }
+
+  /**
+   * Pauses a call that overload has refused. It fails if it has no time left, or if the overload had already
+   * outlasted its timeout when it began.
+   */
+  async #holdBack({ since }: Limit): Promise<void> {
+    this.#ticket = LAST_TICKET;
+    this.#lastRefusal = overloaded();
+    if (this.#began - since >= this.#deadline - this.#began || monotonic() + HOLD_PAUSE >= this.#retryCutoff)
+      throw this.#giveUp();
+    await new Notifier().wait(HOLD_PAUSE, this.options.signal);
   }
 
   #send(
@@ -265,6 +280,7 @@ class Call {
   async #prepareRetry(failure: Failure): Promise<void> {
     const { signal } = this.options;
     const isLeaderChange = failure === "interrupted" || hasReason(failure, "not_leader");
+    const limit = this.#limit(monotonic());
     let [pause, isFree] = [0, false];
     if (typeof failure === "string") {
       this.#unknown = failure;
@@ -275,9 +291,8 @@ class Call {
     } else if (!failure.retryable) {
       await this.#checkName(failure);
       isFree = true;
-    } else if (failure.reason === "busy" && !this.#unknown && this.#share(monotonic()) < WHOLE_SHARE) {
-      // A retry would only take the place of a new call.
-      throw failure;
+    } else if (failure.reason === "busy" && !this.#unknown && limit.share < WHOLE_SHARE) {
+      return this.#holdBack(limit);
     } else if (!isLeaderChange) {
       this.#lastRefusal = failure;
       pause = failure.retryAfterMs;

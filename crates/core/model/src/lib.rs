@@ -83,7 +83,7 @@ pub use reservations::Reservations;
 pub use routing::unqualify;
 pub use scan::{Scan, ScanDetail, ScanPage, ScanPosition, ScanSpan, ScanView, ScannedRow};
 pub use scan_merge::PageMerge;
-pub use shares::{Share, Shares, Ticket};
+pub use shares::{Share, ShareLimit, Shares, Ticket};
 pub use slowness::{Bottleneck, Slowness};
 pub use snapshot::{SnapshotAnswer, SnapshotId, SnapshotReport, SnapshotRequest, SnapshotStep};
 pub use tier::{TierChange, TierCommand, TierObject, TierUpdate};

@@ -18,7 +18,7 @@ from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, 
 from ._pipeline import Attempt, Pipeline
 from ._repeats import RepeatPacer
 from ._router import Router, group_of
-from ._shares import REPEAT_PAUSE, WHOLE_SHARE, draw_ticket, overloaded
+from ._shares import HOLD_PAUSE, LAST_TICKET, REPEAT_PAUSE, WHOLE_SHARE, Limit, draw_ticket, overloaded
 from ._values import RequestId, to_seconds
 from ._waiting import RetryBudget, backoff
 from .v1.batch_pb2 import Unit
@@ -124,7 +124,7 @@ class _Call:
                 self.route(await self._latest_map())
                 continue
             self.home = group
-            if (share := self._share(now)) < WHOLE_SHARE:
+            if (limit := self._limit(now)).share < WHOLE_SHARE:
                 if self.unknown:
                     self.ticket = 1
                 elif not self.ticket:
@@ -133,8 +133,9 @@ class _Call:
                         self.last_refusal = overloaded()
                         await asyncio.sleep(min(REPEAT_PAUSE, self.deadline - now))
                         continue
-                if self.ticket > share:
-                    raise overloaded()
+                if self.ticket > limit.share:
+                    await self._hold_back(limit)
+                    continue
             node = router.find_leader(group)
             if node is None or node.pipeline is None:
                 if node is None:
@@ -165,8 +166,18 @@ class _Call:
                 result = failure
             await self._prepare_retry(result)
 
-    def _share(self, now: float) -> int:
+    def _limit(self, now: float) -> Limit:
         return self.router.shares.of(now, self.router.map, self.home, self.request)
+
+    async def _hold_back(self, limit: Limit) -> None:
+        """Pauses a call that overload has refused.
+
+        It fails if it has no time left, or if the overload had already outlasted its timeout when it began.
+        """
+        self.ticket, self.last_refusal = LAST_TICKET, overloaded()
+        if self.began - limit.since >= self.deadline - self.began or monotonic() + HOLD_PAUSE >= self.retry_cutoff:
+            raise self._give_up()
+        await asyncio.sleep(HOLD_PAUSE)
 
     async def _send(
         self, pipeline: Pipeline, group: int, now: float, unconfirmed: bool
@@ -225,9 +236,9 @@ class _Call:
         elif not failure.retryable:
             await self._check_name(failure)
             is_free = False
-        elif failure.reason is Reason.BUSY and not self.unknown and self._share(monotonic()) < WHOLE_SHARE:
-            # A retry would only take the place of a new call.
-            raise failure
+        elif failure.reason is Reason.BUSY and not self.unknown and (limit := self._limit(monotonic())).share < WHOLE_SHARE:
+            await self._hold_back(limit)
+            return
         elif not (is_free := failure.reason is Reason.NOT_LEADER):
             self.last_refusal, pause = failure, failure.retry_after
         # Following a leader change adds no load to an overloaded node, and nor does a stale map.

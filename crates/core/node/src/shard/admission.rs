@@ -187,14 +187,20 @@ impl AdmissionQueue {
     fn announce_share(&mut self, replicas: &ReplicaTable, cx: &mut Context) {
         let was_thread_behind = std::mem::take(&mut self.was_thread_behind);
         let senders = std::mem::take(&mut self.senders);
-        let Some(share) = self.gate.share() else { return self.limited.clear() };
-        let layout = cx.state.map.layout();
-        self.limited.extend(self.queues.keys().map(|key| layout.group_of(key.partition)));
-        if was_thread_behind {
-            self.limited.extend(replicas.iter().map(|it| it.applier.state.id()));
-        }
-        self.limited.retain(|&it| replicas.get(it).is_some_and(|it| it.raft.is_leader()));
-        let groups = Vec::from_iter(self.limited.iter().copied());
+        let (share, groups) = if let Some(share) = self.gate.share() {
+            let layout = cx.state.map.layout();
+            self.limited.extend(self.queues.keys().map(|key| layout.group_of(key.partition)));
+            if was_thread_behind {
+                self.limited.extend(replicas.iter().map(|it| it.applier.state.id()));
+            }
+            self.limited.retain(|&it| replicas.get(it).is_some_and(|it| it.raft.is_leader()));
+            (share, Vec::from_iter(self.limited.iter().copied()))
+        } else if self.limited.is_empty() {
+            return;
+        } else {
+            // The gate has just opened. Clients that hold calls should not wait for the share to lapse.
+            (Share::ALL, Vec::from_iter(std::mem::take(&mut self.limited)))
+        };
         for (group, node) in senders {
             cx.send(node, group.into(), PeerMessage::Share(share, groups.clone()));
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
     Batch, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId, Response,
-    Share, Shares, Timestamp, UnknownOutcome, limits,
+    Share, ShareLimit, Shares, Ticket, Timestamp, UnknownOutcome, limits,
 };
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
@@ -26,7 +26,7 @@ use super::pending_call::{CallStage, PendingCall};
 use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
 use super::repeats::{PROBE_GAP, RepeatPacer, RequestDigest};
 use super::router::Router;
-use super::shedding::shed;
+use super::shedding::{HeldCalls, is_refused, is_worth_holding};
 use super::{ClientStats, ClientTask, Effect, Input, PrefetchDepth};
 
 /// A node is suspected if a response is due and it sends nothing at all for this long. Its peers
@@ -42,6 +42,8 @@ const REVIEW_GAP: Duration = Duration::from_millis(2);
 /// The most pending calls: a quarter of a second of a whole cluster's load. Further calls fail as
 /// busy.
 const CALLS_MAX: usize = 1 << 16;
+/// The most of them that overload may hold, so that calls to other groups still have room.
+const HELD_MAX: usize = CALLS_MAX / 4 * 3;
 
 const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Interrupted);
 
@@ -59,6 +61,7 @@ pub struct Dispatcher<W> {
     refreshes: RefreshScheduler,
     budget: RetryBudget,
     shares: Shares,
+    held: HeldCalls<Box<WaitingCall<W>>>,
     repeats: RepeatPacer<Box<WaitingCall<W>>>,
     next_review: Option<Instant>,
     /// Whether that review is of all calls.
@@ -89,6 +92,7 @@ impl<W> Dispatcher<W> {
             refreshes: RefreshScheduler::default(),
             budget: RetryBudget::full(),
             shares: Shares::default(),
+            held: HeldCalls::default(),
             repeats: RepeatPacer::default(),
             next_review: None,
             have_routes_changed: false,
@@ -135,6 +139,10 @@ impl<W> Dispatcher<W> {
             Input::LoginRefused { node, why } => self.on_login_refused(now, node, why, effects),
             Input::Expire(groups) => {
                 self.repeats.take_all().for_each(|(id, call)| self.calls.insert(id, now, call));
+                for call in self.held.take_all() {
+                    self.last_correlation_id += 1;
+                    self.calls.insert(self.last_correlation_id, now, call);
+                }
                 let catalog = &self.router.map().catalog;
                 for WaitingCall { pending, .. } in self.calls.values_mut().map(Box::as_mut) {
                     if pending.group(catalog).is_ok_and(|group| groups.contains(&group)) {
@@ -157,7 +165,7 @@ impl<W> Dispatcher<W> {
     /// Returns when [`Input::Timer`] is next due. Any method that takes `&mut self` may change it.
     pub fn next_timer(&self) -> Option<Instant> {
         let timers = [self.next_review, self.refreshes.next_timer(), self.repeats.next_timer()];
-        timers.into_iter().flatten().min()
+        timers.into_iter().chain([self.held.next_timer()]).flatten().min()
     }
 
     /// Begins to load one part of what a response from the node will read or free. The calls have
@@ -293,7 +301,7 @@ impl<W> Dispatcher<W> {
         task: &mut ClientTask,
         wall_time: Timestamp,
     ) -> Result<(), NotAttempted> {
-        if self.calls.len() + self.repeats.waiting() >= CALLS_MAX {
+        if self.calls.len() + self.repeats.waiting() + self.held.len() >= CALLS_MAX {
             return Err(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT });
         }
         let lacks_id = task.lacks_id();
@@ -307,9 +315,27 @@ impl<W> Dispatcher<W> {
         Ok(())
     }
 
-    /// The share that limits the call, if a group that it needs is overloaded.
-    fn share_of(&self, now: Instant, pending: &PendingCall) -> Option<Share> {
+    /// What limits the call, if a group that it needs is overloaded.
+    fn limit_of(&self, now: Instant, pending: &PendingCall) -> Option<ShareLimit> {
         self.shares.of(now, &self.map().catalog, pending.request()?)
+    }
+
+    /// Holds or fails a call that overload has refused.
+    #[cold]
+    fn on_overload(
+        &mut self,
+        now: Instant,
+        mut call: Box<WaitingCall<W>>,
+        limit: ShareLimit,
+        effects: &mut Vec<Effect<W>>,
+    ) {
+        let pending = &mut call.pending;
+        if self.held.len() >= HELD_MAX || !is_worth_holding(now, pending, limit) {
+            return self.advance(now, call, Some(Response::NotAttempted(Share::REFUSAL)), effects);
+        }
+        (pending.stage, pending.confirmation) = (CallStage::Ready(now), None);
+        (pending.ticket, pending.last_refusal) = (Some(Ticket::LAST), Some(Share::REFUSAL));
+        self.held.hold(now, limit.group, pending.retry_cutoff, call);
     }
 
     fn on_response(
@@ -492,6 +518,9 @@ impl<W> Dispatcher<W> {
             let response = call.pending.not_attempted_or_unknown(busy);
             self.advance(now, call, Some(response), effects);
         }
+        for call in self.held.take_due(now, &self.shares) {
+            self.advance(now, call, None, effects);
+        }
         self.review(now, effects);
     }
 
@@ -590,14 +619,13 @@ impl<W> Dispatcher<W> {
         let sent = call.pending.stage;
         call.pending.was_busy =
             matches!(received, Response::NotAttempted(NotAttempted::Busy { .. }));
-        // A retry would only take the place of a new call.
-        let is_shed = call.pending.was_busy
+        if call.pending.was_busy
             && !call.pending.may_have_run()
-            && self.share_of(now, &call.pending).is_some();
-        let mut response = match received {
-            refusal if is_shed => Some(refusal),
-            other => call.pending.on_response(now, other, &mut self.budget, &mut self.rng),
-        };
+            && let Some(limit) = self.limit_of(now, &call.pending)
+        {
+            return self.on_overload(now, call, limit, effects);
+        }
+        let mut response = call.pending.on_response(now, received, &mut self.budget, &mut self.rng);
         if call.pending.is_map_recent_enough(self.map()) {
             response = call.pending.on_map_refreshed(now, self.router.map(), &mut self.rng);
         }
@@ -626,12 +654,7 @@ impl<W> Dispatcher<W> {
     ) {
         let expired =
             || (now >= call.pending.deadline).then(|| call.pending.expire(&self.map().catalog));
-        let response = response.or_else(expired).or_else(|| {
-            matches!(call.pending.stage, CallStage::Ready(at) if at <= now).then_some(())?;
-            let share = self.share_of(now, &call.pending)?;
-            shed(now, &mut call.pending, share, &mut self.rng)
-        });
-        if let Some(response) = response {
+        if let Some(response) = response.or_else(expired) {
             let digest = || RequestDigest::of(call.pending.request()?);
             if invites_retry(&response)
                 && let Some(digest) = call.pending.repeats.or_else(digest)
@@ -641,6 +664,12 @@ impl<W> Dispatcher<W> {
             let WaitingCall { waiter, pending: PendingCall { task, attempts, .. } } = *call;
             self.stats.record(&task, attempts);
             return effects.push(Effect::Finish { waiter, response });
+        }
+        if matches!(call.pending.stage, CallStage::Ready(at) if at <= now)
+            && let Some(limit) = self.limit_of(now, &call.pending)
+            && is_refused(now, &mut call.pending, limit.share, &mut self.rng)
+        {
+            return self.on_overload(now, call, limit, effects);
         }
         self.last_correlation_id += 1;
         let wake = match call.pending.stage {

@@ -8,7 +8,8 @@
 //!   connection has failed, or another node leads. Slowness alone never causes another copy.
 //! - A leader's unconfirmed response to a get reaches the caller only after followers have
 //!   confirmed it.
-//! - While a group is overloaded, only the share of calls that it takes is sent.
+//! - While a group is overloaded, only the share of calls that it takes is sent. The rest wait for the
+//!   overload to end, unless it has lasted.
 //! - An application's own retries are paced, so that they cannot keep a cluster overloaded.
 //! - While a partition has no known leader, its calls wait. One rate-limited metadata refresh looks
 //!   for the leaders of all partitions at once.

@@ -48,14 +48,14 @@ pub struct PendingCall {
     pub confirmation: Option<Box<Confirmation>>,
     /// Set if the call repeats one that has just failed.
     pub repeats: Option<RequestDigest>,
-    /// Drawn when a share first limits the call.
+    /// Drawn when a share first limits the call. It is the last once the call has been refused.
     pub ticket: Option<Ticket>,
-    submitted_at: Instant,
+    pub submitted_at: Instant,
     /// The call's turn in a backlog. It is not sent again before this time.
     staggered_until: Option<Instant>,
     /// No retry starts after this time. It would probably be cut short by the deadline, and turn
     /// "not attempted" into "unknown".
-    retry_cutoff: Instant,
+    pub retry_cutoff: Instant,
     /// Set once any copy may have been run.
     unknown_outcome: Option<UnknownOutcome>,
     pub last_refusal: Option<NotAttempted>,

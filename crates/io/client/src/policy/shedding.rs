@@ -1,10 +1,12 @@
-//! Fails the calls that an overloaded node would refuse, without sending them. A refusal over the network
-//! costs both ends much of what serving the call would. See `journal/overload-gate.md`.
+//! Keeps back the calls that an overloaded node would refuse. A refusal over the network costs both ends much
+//! of what serving the call would. See `journal/overload-gate.md` and `journal/stalls-are-not-overload.md`.
+//!
+//! A refused call is *held*, unsent, until no share limits it. So a short overload only delays it, and it
+//! never takes the place of a new call. It fails at once if the overload has already outlasted its timeout.
 
 use std::time::Duration;
 
-use kore_model::Instant;
-use kore_model::{Response, Share, Ticket};
+use kore_model::{Instant, RaftGroupId, Share, ShareLimit, Shares, Ticket};
 use rand::Rng;
 
 use super::pending_call::{CallStage, PendingCall};
@@ -14,21 +16,67 @@ use super::pending_call::{CallStage, PendingCall};
 const REPEAT_PAUSE: Duration = Duration::from_millis(250);
 /// A repeat whose deadline comes within the pause ends up to this much early, so that many share one timer.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(25);
+const HOLD_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
-/// Applies the share that limits a call whose next copy is due. Returns the response if the call ends here.
+/// The calls that wait for an overload to end. There may be seconds' worth, so a check does not read them.
+#[derive(Debug)]
+pub struct HeldCalls<T> {
+    /// Each with the group that it waits for, and the time at which it gives up.
+    calls: Vec<(RaftGroupId, Instant, T)>,
+    next_check: Instant,
+}
+
+impl<T> Default for HeldCalls<T> {
+    fn default() -> Self {
+        Self { calls: Vec::new(), next_check: Instant(0) }
+    }
+}
+
+impl<T> HeldCalls<T> {
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn hold(&mut self, now: Instant, group: RaftGroupId, until: Instant, call: T) {
+        if self.calls.is_empty() {
+            self.next_check = now + HOLD_CHECK_PERIOD;
+        }
+        self.calls.push((group, until, call));
+    }
+
+    pub fn next_timer(&self) -> Option<Instant> {
+        (!self.calls.is_empty()).then_some(self.next_check)
+    }
+
+    /// Removes the calls whose group has room again, or that give up before the next check.
+    pub fn take_due(&mut self, now: Instant, shares: &Shares) -> Vec<T> {
+        if now < self.next_check {
+            return Vec::new();
+        }
+        self.next_check = now + HOLD_CHECK_PERIOD;
+        let due = self.calls.extract_if(.., |&mut (group, until, _)| {
+            until <= self.next_check || shares.of_group(now, group).is_none()
+        });
+        due.map(|(.., call)| call).collect()
+    }
+
+    pub fn take_all(&mut self) -> impl Iterator<Item = T> + use<T> {
+        std::mem::take(&mut self.calls).into_iter().map(|(.., call)| call)
+    }
+}
+
+/// Whether a refused call should be held. If not, waiting would probably be in vain.
+pub fn is_worth_holding(now: Instant, call: &PendingCall, limit: ShareLimit) -> bool {
+    call.submitted_at < limit.since + call.timeout() && now + HOLD_CHECK_PERIOD < call.retry_cutoff
+}
+
+/// Applies the share that limits a call whose next copy is due. Returns whether it refuses the call.
 #[cold]
-pub fn shed(
-    now: Instant,
-    call: &mut PendingCall,
-    share: Share,
-    rng: &mut impl Rng,
-) -> Option<Response> {
+pub fn is_refused(now: Instant, call: &mut PendingCall, share: Share, rng: &mut impl Rng) -> bool {
     if call.may_have_run() {
         call.ticket = Some(Ticket::FIRST);
-        return None;
-    }
-    if call.ticket.is_none() {
-        call.ticket = Some(Ticket::draw(call.request()?, rng.random()));
+    } else if call.ticket.is_none() {
+        call.ticket = call.request().map(|it| Ticket::draw(it, rng.random()));
         if call.repeats.is_some() {
             let left = call.deadline - now;
             if (2 * DEADLINE_GRAIN..REPEAT_PAUSE).contains(&left) {
@@ -36,8 +84,8 @@ pub fn shed(
             }
             (call.stage, call.last_refusal) =
                 (CallStage::Ready(now + REPEAT_PAUSE), Some(Share::REFUSAL));
-            return None;
+            return false;
         }
     }
-    (!share.admits(call.ticket?)).then_some(Response::NotAttempted(Share::REFUSAL))
+    call.ticket.is_some_and(|it| !share.admits(it))
 }

@@ -38,8 +38,10 @@ impl NodeShares {
         ticket: &mut Option<Ticket>,
     ) -> Result<(), NotAttempted> {
         if self.is_any(now)
-            && let Some(share) = self.shares.read().of(now, catalog, request)
-            && !share.admits(*ticket.get_or_insert_with(|| Ticket::draw(request, rand::random())))
+            && let Some(limit) = self.shares.read().of(now, catalog, request)
+            && !limit
+                .share
+                .admits(*ticket.get_or_insert_with(|| Ticket::draw(request, rand::random())))
         {
             return Err(Share::REFUSAL);
         }

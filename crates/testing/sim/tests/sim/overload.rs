@@ -33,11 +33,28 @@ fn a_short_backlog_is_left_to_drain_and_one_that_keeps_growing_is_not() -> Judge
     hold_prepares(&mut world)?;
     let is_refusal = |it: &Response| matches!(it, Response::NotAttempted(_));
     assert!(!overload(&mut world, 0..250)?.iter().any(is_refusal));
-    (0..2000).try_for_each(|_| step(&mut world))?;
+    // After a shorter silence, the next requests would be taken for those that a stall had held up.
+    (0..5000).try_for_each(|_| step(&mut world))?;
     assert!(!overload(&mut world, 250..500)?.iter().any(is_refusal));
     assert!(overload(&mut world, 500..1000)?.iter().any(is_refusal));
     (0..2000).try_for_each(|_| step(&mut world))?;
     assert!(!overload(&mut world, 1000..1100)?.iter().any(is_refusal));
+    Ok(())
+}
+
+#[test]
+fn the_backlog_of_a_stall_is_refused_nothing_though_it_keeps_growing() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 3), 0)?;
+    hold_prepares(&mut world)?;
+    let mut answers = Vec::new();
+    // Half of what the participants can take, then nothing for three seconds, and then all that was due.
+    for nth in 0..200 {
+        answers.extend(overload(&mut world, nth..nth + 1)?);
+        (0..3).try_for_each(|_| step(&mut world))?;
+    }
+    (0..1500).try_for_each(|_| step(&mut world))?;
+    answers.extend(overload(&mut world, 200..575)?);
+    assert!(answers.len() > 250 && answers.iter().all(|it| matches!(it, Response::Final(Ok(_)))));
     Ok(())
 }
 

@@ -7,16 +7,22 @@
 //! - A backlog that drains is no overload, however large. So the gate closes only if the work that is
 //!   outstanding still grows after half a second, or a long wait has stood for three. A shard that has a long
 //!   wait while its peers are overloaded needs no more proof: their refusals may be what keeps it from growing.
+//! - The backlog of a stall grows while it leaves the sockets. If requests have come no faster than before,
+//!   the gate closes only once the wait has stood for three seconds, and puts their deadlines at risk.
 //! - A bulk load also grows the backlog, for as long as it takes to arrive, and would rather wait than fail.
 //!   So a backlog that came mostly from such loads is overload only once it has stood for three seconds.
 //! - Requests that wait for a disk, a network or a quorum are no backlog, unless they keep others from starting.
 //! - Once it has closed, the share follows the wait's distance from a target, and the wait's trend, as in
 //!   PIE (RFC 8033). Only a wait that a lower share would shorten counts, or it would hold the share down.
 
+mod arrivals;
+
 use std::time::Duration;
 
-use kore_model::{Instant, Share};
+use kore_model::{Instant, Share, Ticket};
 use kore_partition::rare;
+
+use self::arrivals::ArrivalHistory;
 
 const PERIOD: Duration = Duration::from_millis(50);
 /// So short a queue still keeps the shard busy.
@@ -36,8 +42,12 @@ pub(super) const SLOW_SYNC: Duration = Duration::from_millis(50);
 /// A wait above the target that does not grow must have lasted this long, and be at least `LONG_WAIT`.
 const STANDING_FOR: Duration = Duration::from_secs(3);
 const LONG_WAIT: Duration = Duration::from_millis(100);
+/// The same for the backlog of a stall. It is the longest that [`ratio`] can tell.
+const STALL_WAIT: Duration = Duration::from_secs(1);
 /// Once the share is whole again, the gate stays ready to lower it for this long.
 const READY_FOR: Duration = Duration::from_millis(500);
+/// The same while its peers still refuse. They would refuse the batches that its held gets lead to.
+const READY_FOR_PEERS: Duration = Duration::from_secs(2);
 
 /// The share changes by the wait's excess over the target, divided by this, and by this part of its trend.
 const CORRECTION_TIME: Duration = Duration::from_millis(600);
@@ -51,6 +61,9 @@ const SPEED_UP: f64 = 0.05;
 const FACTOR_MIN: f64 = 0.9;
 const FACTOR_MAX: f64 = 1.4;
 const SHARE_MIN: f64 = 0.01;
+/// A closed gate's highest share passes every new request, but none that a client has held. Those would all come
+/// at once, while the gate is still quick to refuse.
+const SHARE_MAX: Share = Share(Ticket::LAST.0 - 1);
 /// The first share is the part of the requests that was served, but no less. A stall may have lowered that part.
 const FIRST_SHARE_MIN: f64 = 0.5;
 
@@ -60,6 +73,9 @@ pub(super) struct OverloadGate {
     period: Period,
     last_wait: Duration,
     others_limited_until: Instant,
+    /// Until then, the gate has only just opened.
+    reopened_until: Instant,
+    arrivals: ArrivalHistory,
     state: State,
 }
 
@@ -143,7 +159,7 @@ impl OverloadGate {
 
     /// Notes the share of another shard, to which this one sends batches.
     pub fn note_others_share(&mut self, now: Instant, share: Share) {
-        if share < Share::ALL {
+        if share < SHARE_MAX {
             self.others_limited_until = now + READY_FOR;
         }
     }
@@ -151,7 +167,7 @@ impl OverloadGate {
     /// `None` while the gate is open.
     pub fn share(&self) -> Option<Share> {
         let State::Closed(Regulator { share, .. }) = self.state else { return None };
-        Some(Share((share * f64::from(Share::ALL.0)) as u16))
+        Some(Share((share * f64::from(Share::ALL.0)) as u16).min(SHARE_MAX))
     }
 
     /// Ends the period if it is over, and returns whether it did. `outstanding` counts the requests that are
@@ -168,15 +184,24 @@ impl OverloadGate {
         let (queued, messages) = period.least.unwrap_or_default();
         let wait = span.mul_f64(ratio(queued, period.started) + ratio(messages, period.messages));
         let last_wait = std::mem::replace(&mut self.last_wait, wait);
+        self.arrivals.end_period(now, period.arrived);
 
+        let are_others_limited = now < self.others_limited_until;
         if let State::Open(congestion) = &mut self.state {
-            if wait <= TARGET {
+            // The overload is not over then, and only its peers' refusals had relieved this shard.
+            let has_opened_early = are_others_limited && now < self.reopened_until;
+            let is_overload = if wait <= TARGET {
                 congestion.ease(span);
-            } else if congestion.is_overload(&period, span, wait, outstanding() as u64)
-                || (!congestion.is_bulk()
-                    && wait >= LONG_WAIT / 2
-                    && now < self.others_limited_until)
-            {
+                false
+            } else {
+                let is_growing = congestion.extend(&period, span, outstanding() as u64);
+                if !has_opened_early && self.arrivals.were_only_late(congestion.arrived) {
+                    congestion.has_stood(wait, STALL_WAIT)
+                } else {
+                    congestion.is_overload(wait, is_growing, are_others_limited)
+                }
+            };
+            if is_overload {
                 rare!("a shard was overloaded");
                 self.state = State::Closed(Regulator {
                     share: congestion.served_part(),
@@ -187,8 +212,8 @@ impl OverloadGate {
         }
         if let State::Closed(regulator) = &mut self.state {
             regulator.adjust(span, wait, last_wait, ratio(period.dropped, period.started));
-            if regulator.whole_for > READY_FOR {
-                self.state = State::default();
+            if regulator.whole_for > if are_others_limited { READY_FOR_PEERS } else { READY_FOR } {
+                (self.state, self.reopened_until) = (State::default(), now + STANDING_FOR);
             }
         }
         true
@@ -237,13 +262,8 @@ impl Congestion {
         }
     }
 
-    fn is_overload(
-        &mut self,
-        period: &Period,
-        span: Duration,
-        wait: Duration,
-        outstanding: u64,
-    ) -> bool {
+    /// Adds a period, and returns whether the backlog grew in it.
+    fn extend(&mut self, period: &Period, span: Duration, outstanding: u64) -> bool {
         self.arrived += period.arrived;
         self.bulk += period.bulk;
         self.started += period.started;
@@ -257,8 +277,17 @@ impl Congestion {
         self.standing_for += span;
         self.lasted += counted;
         self.growing_for += counted * is_growing.into();
-        (!self.is_bulk() && is_growing && self.lasted >= GRACE && self.growing_for >= GROWING_FOR)
-            || (self.standing_for >= STANDING_FOR && wait >= LONG_WAIT)
+        is_growing
+    }
+
+    fn has_stood(&self, wait: Duration, least: Duration) -> bool {
+        self.standing_for >= STANDING_FOR && wait >= least
+    }
+
+    fn is_overload(&self, wait: Duration, is_growing: bool, are_others_limited: bool) -> bool {
+        let has_grown = is_growing && self.lasted >= GRACE && self.growing_for >= GROWING_FOR;
+        let has_spread = are_others_limited && wait >= LONG_WAIT / 2;
+        self.has_stood(wait, LONG_WAIT) || (!self.is_bulk() && (has_grown || has_spread))
     }
 }
 

@@ -21,7 +21,7 @@ impl Shard {
     fn run(&mut self, millis: u64, offered: usize, capacity: usize) {
         for _ in 0..millis {
             let share = self.gate.share().unwrap_or(Share::ALL);
-            let admitted = offered * usize::from(share.0) / 1000;
+            let admitted = offered.min(offered * usize::from(share.0) / 999);
             (0..admitted).for_each(|it| self.gate.note_arrival(it % 3 < self.bulk_thirds));
             let started = capacity.min(self.queued + admitted);
             self.queued = self.queued + admitted - started;
@@ -134,6 +134,76 @@ fn the_backlog_of_a_stolen_core_is_left_to_drain() {
     shard.run(200, 300, CAPACITY);
     shard.run(5000, 75, CAPACITY);
     assert_eq!((shard.refused, shard.queued), (0, 0));
+}
+
+#[test]
+fn the_backlog_of_a_stall_is_left_to_drain_however_slowly_it_arrives() {
+    // This shard stood still, or those that send to it did.
+    for (stall, is_own) in [(1000, true), (3000, true), (1000, false), (3000, false)] {
+        let mut shard = Shard::default();
+        shard.run(2000, 50, CAPACITY);
+        for _ in 0..3 {
+            if is_own {
+                shard.millis += stall;
+            } else {
+                shard.run(stall, 0, CAPACITY);
+            }
+            shard.gate.note_others_share(Instant(1000 * (shard.millis + 300)), Share(500));
+            shard.run(stall / 2, 150, CAPACITY);
+            shard.run(stall / 2 + 1500, 50, CAPACITY);
+        }
+        assert_eq!((shard.refused, shard.queued), (0, 0), "after stalls of {stall} ms");
+    }
+}
+
+#[test]
+fn held_calls_wait_in_the_queue_after_an_overload_unless_peers_are_still_overloaded() {
+    for (others_share, is_closed) in [(999, false), (500, true)] {
+        let mut shard = Shard::default();
+        shard.run(2000, 50, CAPACITY);
+        shard.run(1500, 200, CAPACITY);
+        while shard.gate.share().is_some() {
+            assert!(shard.gate.share() < Some(Share::ALL));
+            shard.run(1, 20, CAPACITY);
+        }
+        shard.gate.note_others_share(Instant(1000 * shard.millis), Share(others_share));
+        shard.run(700, 150, CAPACITY);
+        assert_eq!(shard.gate.share().is_some(), is_closed);
+    }
+}
+
+#[test]
+fn a_gate_waits_for_its_overloaded_peers_to_open_too_but_not_for_long() {
+    let open_after = |others_share| {
+        let mut shard = Shard::default();
+        shard.run(1500, 200, CAPACITY);
+        while shard.gate.share().is_some() {
+            shard.gate.note_others_share(Instant(1000 * shard.millis), Share(others_share));
+            shard.run(1, 20, CAPACITY);
+        }
+        shard.millis
+    };
+    assert_eq!(open_after(500) - open_after(999), 1500);
+}
+
+#[test]
+fn a_load_that_rises_is_not_taken_for_a_stall() {
+    for (usual, offered) in [(50, 130), (90, 130), (50, 200)] {
+        let mut shard = Shard::default();
+        shard.run(10_000, usual, CAPACITY);
+        shard.run(700, offered, CAPACITY);
+        assert!(shard.gate.share().is_some(), "{offered} after {usual} went unnoticed");
+    }
+}
+
+#[test]
+fn a_shard_that_has_become_too_slow_for_its_usual_load_is_overloaded() {
+    for (capacity, millis) in [(0, 3200), (40, 3200), (70, 8200)] {
+        let mut shard = Shard::default();
+        shard.run(10_000, 80, CAPACITY);
+        shard.run(millis, 80, capacity);
+        assert!(shard.gate.share().is_some(), "a capacity of {capacity} went unnoticed");
+    }
 }
 
 #[test]

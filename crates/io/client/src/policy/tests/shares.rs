@@ -1,4 +1,5 @@
-//! A client sends an overloaded group only the share of calls that it takes.
+//! A client sends an overloaded group only the share of calls that it takes. It holds the rest, unless the
+//! overload has lasted.
 
 use kore_model::{
     Generation, Offset, OffsetCommit, PartitionCommit, Share, StreamPartition, Ticket,
@@ -11,6 +12,13 @@ const P1: PartitionId = PartitionId(1);
 impl Story {
     fn limit(&mut self, partition: PartitionId, share: u16) {
         self.step(Input::Shares(vec![(self.map.layout().group_of(partition), Share(share))]));
+    }
+
+    fn limit_for(&mut self, span: Duration, partition: PartitionId, share: u16) {
+        for _ in 0..span.as_millis() / 100 {
+            self.limit(partition, share);
+            self.wait_ms(100);
+        }
     }
 
     fn keys(&self, partition: PartitionId) -> impl Iterator<Item = Key> + use<> {
@@ -36,11 +44,12 @@ fn put_at(home: PartitionId) -> impl Fn(Key) -> Request {
 #[test]
 fn only_calls_that_need_the_group_are_shed_and_batches_least() {
     let mut story = Story::new();
-    story.limit(P0, 200);
+    story.limit_for(TIMEOUT, P0, 200);
     assert!((150..250).contains(&story.count_sent(P0, Request::Get)));
     assert!((550..650).contains(&story.count_sent(P0, put_at(P1))));
     assert!((550..650).contains(&story.count_sent(P1, put_at(P0))));
     assert!(story.sent.iter().all(|(_, call)| call.options.ticket.is_some_and(|it| it.0 <= 200)));
+    assert_eq!(story.finished.len(), 3000 - story.sent.len());
     assert!(story.finished.values().all(|(_, response)| *response == busy(100)));
     assert_eq!(story.count_sent(P1, Request::Get), 1000);
     assert_eq!(story.count_sent(P1, put_at(P1)), 1000);
@@ -91,10 +100,66 @@ fn a_share_ends_when_it_is_whole_again_or_is_not_renewed() {
 }
 
 #[test]
-fn a_refusal_by_an_overloaded_group_is_not_retried() {
+fn a_short_overload_fails_nothing_and_held_calls_go_only_when_it_has_ended() {
+    for end in [|story: &mut Story| story.limit(P0, 1000), |story: &mut Story| story.wait_ms(400)] {
+        let mut story = Story::new();
+        story.limit(P0, 1);
+        for key in story.keys(P0).take(100) {
+            story.submit(Request::Get(key).into());
+        }
+        assert_eq!(story.sent.len(), 0);
+        story.limit_for(TIMEOUT / 2, P0, 999);
+        assert_eq!((story.sent.len(), story.finished.len()), (0, 0));
+        end(&mut story);
+        story.wait_ms(100);
+        assert_eq!((story.sent.len(), story.finished.len()), (100, 0));
+        assert!(story.sent.iter().all(|(_, call)| call.options.ticket == Some(Ticket::LAST)));
+    }
+}
+
+#[test]
+fn a_call_that_a_node_refuses_is_held_too() {
     let mut story = Story::new();
     let call = story.put();
     story.limit(P0, 900);
+    story.answer(busy(100));
+    story.limit_for(TIMEOUT / 2, P0, 900);
+    assert_eq!(story.sent.len(), 1);
+    story.wait_ms(500);
+    story.answer(committed());
+    assert_eq!(story.response(call), Some(committed()));
+}
+
+#[test]
+fn a_held_call_fails_as_busy_when_its_time_is_nearly_up() {
+    let mut story = Story::new();
+    let call = story.put();
+    story.limit(P0, 900);
+    story.answer(busy(100));
+    story.limit_for(TIMEOUT * 4 / 5, P0, 900);
+    assert_eq!(story.response(call), None);
+    story.limit_for(TIMEOUT / 10, P0, 900);
+    assert_eq!((story.response(call), story.sent.len()), (Some(busy(100)), 1));
+}
+
+#[test]
+fn an_overload_counts_towards_the_next_unless_there_is_a_long_break() {
+    for (break_ms, is_held) in [(3000, false), (3500, true)] {
+        let mut story = Story::new();
+        story.limit_for(TIMEOUT, P0, 1);
+        story.limit(P0, 1000);
+        story.wait_ms(break_ms);
+        story.limit(P0, 1);
+        story.count_sent(P0, Request::Get);
+        assert_eq!(story.finished.is_empty(), is_held);
+    }
+}
+
+#[test]
+fn a_refusal_by_a_group_whose_overload_has_lasted_is_not_retried() {
+    let mut story = Story::new();
+    story.limit_for(TIMEOUT, P0, 900);
+    let call = story.put();
     story.answer(busy(100));
     assert_eq!(story.response(call), Some(busy(100)));
 }
@@ -117,8 +182,8 @@ fn a_call_that_may_have_run_passes_any_share_and_stays_unknown_if_it_is_refused(
 #[test]
 fn a_caller_that_repeats_a_refused_call_at_once_is_made_to_wait() {
     let mut story = Story::new();
+    story.limit_for(TIMEOUT, P0, 900);
     story.put();
-    story.limit(P0, 900);
     story.answer(busy(100));
     story.put();
     story.wait_ms(249);

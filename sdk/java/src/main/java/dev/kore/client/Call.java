@@ -270,8 +270,8 @@ abstract class Call<T> implements Pipeline.Receiver {
 
   /** If this returns false, the call has ended or will go on later. */
   private boolean passesShare(long now) {
-    int share = router.shares.of(now, router.map, home, this);
-    if (share >= Shares.WHOLE) {
+    var share = router.shares.of(now, router.map, home, this);
+    if (share.isWhole()) {
       return true;
     }
     if (unknown != null) {
@@ -284,12 +284,27 @@ abstract class Call<T> implements Pipeline.Receiver {
         return false;
       }
     }
-    if (ticket <= share) {
+    if (ticket <= share.highest()) {
       return true;
     }
-    lastRefusal = Shares.overloaded();
-    giveUp();
+    holdBack(share);
     return false;
+  }
+
+  /**
+   * Pauses a call that overload has refused. It fails if it has no time left, or if the overload
+   * had already outlasted its timeout when it began.
+   */
+  private void holdBack(Shares.Share share) {
+    ticket = Shares.LAST_TICKET;
+    lastRefusal = Shares.overloaded();
+    if (began - share.since() >= deadline - began
+        || Time.now() + Shares.HOLD_PAUSE >= retryCutoff
+        || router.isClosed) {
+      giveUp();
+    } else {
+      router.after(Shares.HOLD_PAUSE, this::attempt);
+    }
   }
 
   private void onTurn(boolean isGranted) {
@@ -378,16 +393,13 @@ abstract class Call<T> implements Pipeline.Receiver {
   }
 
   private void onRefusal(NotAttemptedException refusal) {
+    var share = router.shares.of(Time.now(), router.map, home, this);
     if (!refusal.isRetryable()) {
       onInvalid(refusal, false);
     } else if (refusal.reason() == Reason.NOT_LEADER) {
       retry(true, 0);
-    } else if (refusal.reason() == Reason.BUSY
-        && unknown == null
-        && router.shares.of(Time.now(), router.map, home, this) < Shares.WHOLE) {
-      // A retry would only take the place of a new call.
-      lastRefusal = refusal;
-      giveUp();
+    } else if (refusal.reason() == Reason.BUSY && unknown == null && !share.isWhole()) {
+      holdBack(share);
     } else {
       lastRefusal = refusal;
       retry(false, Time.nanos(refusal.retryAfter()));

@@ -15,12 +15,28 @@ final class Shares {
   /** Under overload a repeat waits this long first, so its caller cannot spin. */
   static final long REPEAT_PAUSE = 250 * Time.MS;
 
+  /** A refused call gets this ticket, which passes no share. */
+  static final int LAST_TICKET = WHOLE;
+
+  /** Such a call is held for this long at a time. */
+  static final long HOLD_PAUSE = 100 * Time.MS;
+
   private static final long LIFETIME = 500 * Time.MS;
+
+  /** A group's overload has ended if its share has lapsed for this long. */
+  private static final long BREAK = 3000 * Time.MS;
 
   /** A batch is so many times as likely to pass as a get, which would otherwise be wasted. */
   private static final int BATCH_ODDS = 3;
 
-  private record Share(int highest, long until) {}
+  /** A share, when its overload was first announced, and when it lapses. */
+  record Share(int highest, long since, long until) {
+    boolean isWhole() {
+      return highest >= WHOLE;
+    }
+  }
+
+  private static final Share NO_LIMIT = new Share(WHOLE, Long.MAX_VALUE, Long.MAX_VALUE);
 
   private final Map<Integer, Share> byGroup = new ConcurrentHashMap<>();
 
@@ -29,7 +45,7 @@ final class Shares {
 
   static int drawTicket(Call<?> call) {
     int odds = call instanceof BatchCall ? BATCH_ODDS : 1;
-    return 1 + ThreadLocalRandom.current().nextInt(WHOLE / odds);
+    return 1 + ThreadLocalRandom.current().nextInt((LAST_TICKET - 1) / odds);
   }
 
   static NotAttemptedException overloaded() {
@@ -40,19 +56,23 @@ final class Shares {
   void learn(LeaderUpdates updates) {
     int count = Math.min(updates.getOverloadedGroupsCount(), updates.getSharesCount());
     for (int i = 0; i < count; i++) {
-      until = Time.now() + LIFETIME;
-      var share = new Share(Math.max(updates.getShares(i), 1), until);
+      long now = Time.now();
+      until = now + LIFETIME;
+      Share last = byGroup.get(updates.getOverloadedGroups(i));
+      long since = last != null && now < last.until + BREAK ? last.since : now;
+      var share = new Share(Math.max(updates.getShares(i), 1), since, until);
       byGroup.put(updates.getOverloadedGroups(i), share);
     }
   }
 
   /**
-   * Returns the lowest share among the groups of the call's home and keys. Only gets and batches
-   * are limited, and none that commits offsets or names a built-in table.
+   * Returns the lowest share among the groups of the call's home and keys, since the oldest of
+   * their overloads. Only gets and batches are limited, and none that commits offsets or names a
+   * built-in table.
    */
-  int of(long now, ClusterMap map, int home, Call<?> call) {
+  Share of(long now, ClusterMap map, int home, Call<?> call) {
     if (now >= until) {
-      return WHOLE;
+      return NO_LIMIT;
     }
     var request = call.request(CallOptions.getDefaultInstance());
     var batch = request.getBatch();
@@ -60,7 +80,7 @@ final class Shares {
     if (request.hasGet()) {
       keys.add(request.getGet());
     } else if (!request.hasBatch() || batch.getOffsetCommitsCount() > 0) {
-      return WHOLE;
+      return NO_LIMIT;
     }
     batch.getWritesList().forEach(it -> keys.add(it.getKey()));
     for (var condition : batch.getConditionsList()) {
@@ -68,18 +88,22 @@ final class Shares {
         keys.add(condition.getKey().getKey());
       }
     }
-    int lowest = ofPartition(now, map, home);
+    Share lowest = lower(NO_LIMIT, now, map, home);
     for (var key : keys) {
       if (key.getTable().startsWith("$")) {
-        return WHOLE;
+        return NO_LIMIT;
       }
-      lowest = Math.min(lowest, ofPartition(now, map, map.groupOf(key)));
+      lowest = lower(lowest, now, map, map.groupOf(key));
     }
     return lowest;
   }
 
-  private int ofPartition(long now, ClusterMap map, int partition) {
+  private Share lower(Share limit, long now, ClusterMap map, int partition) {
     Share known = byGroup.get(partition % map.raftGroups);
-    return known != null && now < known.until ? known.highest : WHOLE;
+    if (known == null || now >= known.until || known.isWhole()) {
+      return limit;
+    }
+    return new Share(
+        Math.min(limit.highest, known.highest), Math.min(limit.since, known.since), known.until);
   }
 }
