@@ -2,11 +2,13 @@
 //!
 //! - Each part is an array with linear probing. A removal shifts later entries back and leaves no tombstone,
 //!   so a table whose rows come and go stays as small as one whose rows stay.
+//! - A probe never wraps round. The array has a few slots beyond the last home, and gets more if those fill.
 //! - Whenever the parts are too large on average, the next in turn is split in two (linear hashing).
 //!
 //! See `journal/lean-state-machine.md`.
 
 use std::hash::{BuildHasher, Hash, Hasher};
+use std::iter::repeat_n;
 use std::num::NonZeroU32;
 
 use hashbrown::DefaultHashBuilder;
@@ -15,7 +17,9 @@ use crate::prefetch::prefetch_bytes;
 
 /// No part has more than about twice this many entries, so no insert moves more.
 const AVERAGE_MAX: usize = if cfg!(test) { 32 } else { 8192 };
-const SLOTS_MIN: usize = 8;
+const HOMES_MIN: usize = 8;
+/// So many slots follow the last home at first.
+const TAIL_SLOTS: usize = if cfg!(test) { 1 } else { 8 };
 
 /// A key's hash. Its low bits choose the part, and its high bits the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +44,52 @@ pub(crate) struct Place {
     slot: usize,
 }
 
-/// An array with linear probing. It always has a free slot, which ends every search.
+/// An array with linear probing. Its last slot is always free, which ends every search.
 #[derive(Clone, Debug)]
 pub(crate) struct ProbeTable<T> {
     slots: Box<[Option<(KeyHash, T)>]>,
+    /// How many of the slots a search can begin at.
+    homes: usize,
     len: usize,
+}
+
+/// A search whose first slots are being prefetched.
+#[derive(Clone, Copy)]
+pub(crate) struct Probe<'a, T> {
+    slots: &'a [Option<(KeyHash, T)>],
+    hash: KeyHash,
+}
+
+/// Where a search began. It is only good for a prefetch, which is in vain if the array has moved since.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ProbeAddress(usize);
+
+impl<T: Copy> Probe<'_, T> {
+    /// The first value with the hash.
+    #[inline(always)]
+    pub fn first(self) -> Option<T> {
+        self.slots.iter().map_while(|&it| it).find(|it| it.0 == self.hash).map(|it| it.1)
+    }
+
+    /// The value with the hash, if there is exactly one.
+    #[inline(always)]
+    pub fn only(self) -> Option<T> {
+        let mut found = self.slots.iter().map_while(|&it| it).filter(|it| it.0 == self.hash);
+        found.next().filter(|_| found.next().is_none()).map(|it| it.1)
+    }
+
+    #[inline(always)]
+    pub fn address(self) -> ProbeAddress {
+        ProbeAddress(self.slots.as_ptr().addr())
+    }
+}
+
+impl ProbeAddress {
+    /// Prefetches the slots that most searches read.
+    #[inline(always)]
+    pub fn prefetch(self) {
+        prefetch_bytes(std::ptr::without_provenance::<u8>(self.0), 40);
+    }
 }
 
 impl KeyHash {
@@ -103,9 +148,9 @@ impl<T: Copy> HashIndex<T> {
         self.parts.iter().flat_map(ProbeTable::entries).map(|(_, value)| value)
     }
 
-    #[inline]
-    pub fn prefetch(&self, hash: KeyHash) {
-        self.parts[self.part_of(hash)].prefetch(hash);
+    #[inline(always)]
+    pub fn prefetch(&self, hash: KeyHash) -> Probe<'_, T> {
+        self.parts[self.part_of(hash)].prefetch(hash)
     }
 
     #[inline(always)]
@@ -200,7 +245,8 @@ impl<T: Copy> HashIndex<T> {
 impl<T: Copy> ProbeTable<T> {
     /// An empty part that this many entries would half fill.
     pub fn for_len(len: usize) -> Self {
-        Self { slots: vec![None; SLOTS_MIN.max(2 * len)].into(), len: 0 }
+        let homes = HOMES_MIN.max(2 * len);
+        Self { slots: vec![None; homes + TAIL_SLOTS].into(), homes, len: 0 }
     }
 
     #[inline]
@@ -211,7 +257,7 @@ impl<T: Copy> ProbeTable<T> {
     /// How many entries would half fill it.
     #[inline]
     pub fn capacity(&self) -> usize {
-        self.slots.len() / 2
+        self.homes / 2
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (KeyHash, T)> {
@@ -220,13 +266,7 @@ impl<T: Copy> ProbeTable<T> {
 
     #[inline]
     fn home(&self, hash: KeyHash) -> usize {
-        (u64::from(hash.0.get()).wrapping_mul(self.slots.len() as u64) >> 32) as usize
-    }
-
-    #[inline]
-    fn after(&self, slot: usize) -> usize {
-        let next = slot.wrapping_add(1);
-        if next == self.slots.len() { 0 } else { next }
+        (u64::from(hash.0.get()).wrapping_mul(self.homes as u64) >> 32) as usize
     }
 
     /// Shows `check` the values with this hash, until it returns something. Also returns the slot of that
@@ -238,19 +278,15 @@ impl<T: Copy> ProbeTable<T> {
         mut check: impl FnMut(T) -> Option<R>,
     ) -> (usize, Option<R>) {
         let mut slot = self.home(hash);
-        loop {
-            // The end is a second way out of the loop, so that no step checks its bounds twice.
-            while let Some(entry) = self.slots.get(slot) {
-                let Some((other, value)) = *entry else { return (slot, None) };
-                if other == hash
-                    && let Some(found) = check(value)
-                {
-                    return (slot, Some(found));
-                }
-                slot += 1;
+        while let Some((other, value)) = self.slots[slot] {
+            if other == hash
+                && let Some(found) = check(value)
+            {
+                return (slot, Some(found));
             }
-            slot = 0;
+            slot += 1;
         }
+        (slot, None)
     }
 
     #[inline(always)]
@@ -258,10 +294,11 @@ impl<T: Copy> ProbeTable<T> {
         &mut self.slots[slot].as_mut().expect("a search has found it").1
     }
 
-    /// Prefetches the slots that most searches read.
-    #[inline]
-    pub fn prefetch(&self, hash: KeyHash) {
-        prefetch_bytes(self.slots.as_ptr().wrapping_add(self.home(hash)), 40);
+    #[inline(always)]
+    pub fn prefetch(&self, hash: KeyHash) -> Probe<'_, T> {
+        let probe = Probe { slots: &self.slots[self.home(hash)..], hash };
+        probe.address().prefetch();
+        probe
     }
 
     #[inline]
@@ -274,22 +311,38 @@ impl<T: Copy> ProbeTable<T> {
     pub fn fill(&mut self, slot: usize, hash: KeyHash, value: T) {
         self.slots[slot] = Some((hash, value));
         self.len = self.len.wrapping_add(1);
-        if self.len.wrapping_mul(10) > self.slots.len().wrapping_mul(7) {
+        if slot + 1 == self.slots.len() || self.is_crowded() {
+            self.grow();
+        }
+    }
+
+    #[inline(always)]
+    fn is_crowded(&self) -> bool {
+        self.len.wrapping_mul(10) > self.homes.wrapping_mul(7)
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        if self.is_crowded() {
             self.resize();
+        } else {
+            // Keys that crowd the end may do so again, and each time the whole array is copied.
+            let tail = self.slots.len() - self.homes;
+            self.slots = self.slots.iter().copied().chain(repeat_n(None, tail)).collect();
         }
     }
 
     /// Frees the slot at which a search has found a value.
     #[inline(always)]
     pub fn remove(&mut self, mut hole: usize) {
-        let mut next = self.after(hole);
+        let mut next = hole.wrapping_add(1);
         while let entry @ Some((hash, _)) = self.slots[next] {
-            // An entry may move back only as far as its home. Wrapping keeps the order round the end.
-            if next.wrapping_sub(hole) <= next.wrapping_sub(self.home(hash)) {
+            // An entry may move back only as far as its home.
+            if self.home(hash) <= hole {
                 self.slots[hole] = entry;
                 hole = next;
             }
-            next = self.after(next);
+            next += 1;
         }
         self.slots[hole] = None;
         self.len -= 1;
@@ -298,7 +351,7 @@ impl<T: Copy> ProbeTable<T> {
     #[inline(always)]
     fn shrink(&mut self) {
         // The margin keeps a small index from shrinking and growing with every round of batches.
-        if self.len.wrapping_mul(8).wrapping_add(1024) < self.slots.len() {
+        if self.len.wrapping_mul(8).wrapping_add(1024) < self.homes {
             self.resize();
         }
     }
@@ -365,6 +418,6 @@ mod tests {
             }
         }
         assert!(index.parts.iter().all(|part| part.len < 4 * AVERAGE_MAX));
-        assert!(index.parts.iter().map(|part| part.slots.len()).sum::<usize>() < 3 * index.len());
+        assert!(index.parts.iter().map(|part| part.homes).sum::<usize>() < 3 * index.len());
     }
 }

@@ -8,6 +8,7 @@
 use std::hash::{Hash, Hasher};
 use std::ops::Index;
 
+use crate::hash_index::ProbeAddress;
 use crate::intent::{Intent, IntentState};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
 use crate::slab::Slab;
@@ -104,8 +105,8 @@ impl Intents {
     }
 
     #[inline(always)]
-    pub fn prefetch_lock(&self, target: LockTarget) {
-        self.locks.prefetch(target);
+    pub fn prefetch_lock(&self, target: LockTarget) -> ProbeAddress {
+        self.locks.prefetch(target)
     }
 
     /// The intents in the order of their positions.

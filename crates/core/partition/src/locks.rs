@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::hash_index::{KeyHash, ProbeTable};
+use crate::hash_index::{KeyHash, ProbeAddress, ProbeTable};
 use crate::intent_ring::IntentId;
 use crate::slab::Slab;
 use crate::{KeyRef, RequestIdPart};
@@ -175,8 +175,8 @@ impl Locks {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, target: LockTarget) {
-        self.targets.prefetch(self.hash(target));
+    pub fn prefetch(&self, target: LockTarget) -> ProbeAddress {
+        self.targets.prefetch(self.hash(target)).address()
     }
 
     #[inline(always)]

@@ -7,9 +7,8 @@
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 
-use crate::hash_index::KeyHash;
 use crate::sub_batch::{Kinds, SubBatchRef};
-use crate::table::Table;
+use crate::table::{RowProbe, Table};
 use crate::{BatchCommand, KeyRef, RaftGroupState, RowKey};
 
 /// How many commands, or expired rows, take each step together.
@@ -17,7 +16,7 @@ pub(crate) const PREFETCH_MAX: usize = 32;
 /// More rows than this would push each other out of the nearest cache, so the rest are left out.
 pub(crate) const LOOKUPS_MAX: usize = 96;
 
-type Rows<'a> = ArrayVec<(&'a Table, KeyHash), LOOKUPS_MAX>;
+type Rows<'a> = ArrayVec<RowProbe<'a>, LOOKUPS_MAX>;
 
 impl RaftGroupState {
     /// Prefetches what the next flat commands will read, and returns the length of what follows
@@ -44,7 +43,7 @@ impl RaftGroupState {
         }
         let sub_batches = intents.iter().map(|&id| &self.intents[id].sub_batch);
         sub_batches.clone().for_each(|sub_batch| sub_batch.prefetch());
-        Table::prefetch_rows(rows.iter().copied());
+        Table::prefetch_rows(&rows);
         // A Resolve's rows were fetched for its Prepare, and to fetch them again gained no time.
         sub_batches.for_each(|it| self.prefetch_indexes(&it.open(), |_| true));
         commands.len()
@@ -54,7 +53,7 @@ impl RaftGroupState {
     pub fn prefetch_gets<'a>(&self, keys: impl Iterator<Item = &'a RowKey>) {
         let mut rows = Rows::new();
         rows.extend(keys.take(LOOKUPS_MAX).filter_map(|key| self.prefetch_row_index(key.into())));
-        Table::prefetch_rows(rows.iter().copied());
+        Table::prefetch_rows(&rows);
     }
 
     /// Gives `keep` each row's table and hash, until that has no room.
@@ -62,7 +61,7 @@ impl RaftGroupState {
     fn prefetch_indexes<'a>(
         &'a self,
         sub_batch: &SubBatchRef,
-        mut keep: impl FnMut((&'a Table, KeyHash)) -> bool,
+        mut keep: impl FnMut(RowProbe<'a>) -> bool,
     ) {
         // Most sub-batches have one. A larger one soon has the whole table in the cache.
         if let Some(target) = sub_batch.first_lock_target() {
@@ -82,9 +81,8 @@ impl RaftGroupState {
     }
 
     #[inline(always)]
-    fn prefetch_row_index(&self, key: KeyRef) -> Option<(&Table, KeyHash)> {
-        let table = self.tables.get(&key.table)?;
-        Some((table, table.prefetch_index(key.bytes)))
+    fn prefetch_row_index(&self, key: KeyRef) -> Option<RowProbe<'_>> {
+        Some(self.tables.get(&key.table)?.prefetch_index(key.bytes))
     }
 }
 

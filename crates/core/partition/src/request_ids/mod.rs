@@ -308,7 +308,8 @@ impl RequestIds {
     #[inline(always)]
     pub fn prefetch(&self, digest: &Digest, is_generated: bool) {
         if !is_generated {
-            return self.chosen.prefetch(self.chosen.hash(u128::from_ne_bytes(*digest)));
+            self.chosen.prefetch(self.chosen.hash(u128::from_ne_bytes(*digest)));
+            return;
         }
         let created = GeneratedId(u128::from_be_bytes(*digest)).created();
         if let Some(TimeBucket { index, .. }) =

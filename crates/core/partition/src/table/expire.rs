@@ -105,10 +105,12 @@ impl Table {
         delays: &DeletionDelays,
         now: Timestamp,
     ) -> ArrayVec<Option<SlotId>, PREFETCH_MAX> {
-        due.iter().for_each(|it| self.index.prefetch(it.hash()));
+        let mut probes = ArrayVec::<_, PREFETCH_MAX>::new();
+        due.iter().for_each(|it| probes.push(self.index.prefetch(it.hash())));
         let mut slots = ArrayVec::new();
-        for entry in due {
-            let slot_id = has_ended(entry, delays, now).then(|| self.slot_of(entry));
+        for (entry, probe) in due.iter().zip(&probes) {
+            let find = || probe.only().unwrap_or_else(|| self.slot_among_equal_hashes(entry));
+            let slot_id = has_ended(entry, delays, now).then(find);
             slots.push(slot_id.inspect(|&it| self.store.prefetch_page(it)));
         }
         slots.iter().flatten().for_each(|&it| self.store.prefetch_key(it));
@@ -117,12 +119,8 @@ impl Table {
 
     #[inline(always)]
     fn slot_of(&self, entry: &ExpiryEntry) -> SlotId {
-        let (mut last, mut count) = (None, 0);
-        self.index.find(entry.hash(), |it| {
-            (last, count) = (Some(it), count + 1);
-            false
-        });
-        last.filter(|_| count == 1).unwrap_or_else(|| self.slot_among_equal_hashes(entry))
+        let only = self.index.prefetch(entry.hash()).only();
+        only.unwrap_or_else(|| self.slot_among_equal_hashes(entry))
     }
 
     #[cold]

@@ -38,7 +38,7 @@ use self::store::{RowStore, SlotId};
 use self::tombstones::Tombstones;
 use crate::DefragmentStep;
 use crate::checkpoint_segments::SegmentId;
-use crate::hash_index::{HashIndex, KeyHash, Place};
+use crate::hash_index::{HashIndex, KeyHash, Place, Probe, ProbeAddress};
 use crate::prefetch::LOOKUPS_MAX;
 
 /// The rows of one table on all the partitions of one Raft group.
@@ -59,6 +59,17 @@ pub(crate) struct Table {
 }
 
 type IndexEntry = (KeyHash, SlotId);
+
+/// A row whose place in the index is being prefetched.
+#[derive(Clone, Copy)]
+pub(crate) struct RowProbe<'a>(&'a RowStore, Probe<'a, SlotId>);
+
+impl RowProbe<'_> {
+    #[inline(always)]
+    pub fn address(self) -> ProbeAddress {
+        self.1.address()
+    }
+}
 
 /// A change to a table that the next checkpoint must write.
 pub(crate) enum TableDelta<'a> {
@@ -111,18 +122,16 @@ impl Table {
 
     /// The first of the three steps that [prefetch](crate::prefetch) a row.
     #[inline(always)]
-    pub fn prefetch_index(&self, key: &[u8]) -> KeyHash {
-        let hash = self.index.hash_bytes(key);
-        self.index.prefetch(hash);
-        hash
+    pub fn prefetch_index(&self, key: &[u8]) -> RowProbe<'_> {
+        RowProbe(&self.store, self.index.prefetch(self.index.hash_bytes(key)))
     }
 
     /// The other two steps, which these rows take together.
     #[inline]
-    pub fn prefetch_rows<'a>(rows: impl Iterator<Item = (&'a Self, KeyHash)>) {
+    pub fn prefetch_rows(rows: &[RowProbe]) {
         let mut slots = ArrayVec::<_, LOOKUPS_MAX>::new();
-        for (Self { index, store, .. }, hash) in rows {
-            if let Some(slot_id) = index.find_map(hash, Some) {
+        for &RowProbe(store, probe) in rows {
+            if let Some(slot_id) = probe.first() {
                 store.prefetch_page(slot_id);
                 _ = slots.try_push((store, slot_id));
             }
