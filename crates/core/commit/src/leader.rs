@@ -93,7 +93,7 @@ impl<C> TxnLeader<C> {
     }
 
     /// Handles a [letter](Message::write) from the leader of `from`. Returns `None` if that is malformed.
-    #[inline]
+    #[inline(always)]
     pub fn receive(
         &mut self,
         from: RaftGroupId,
@@ -218,7 +218,7 @@ impl<C> TxnLeader<C> {
     }
 
     /// Handles an output of a command. Call it before the next command is applied.
-    #[inline]
+    #[inline(always)]
     pub fn observe(&mut self, output: ApplyOutput, cx: &mut TxnContext<C>) {
         match output {
             ApplyOutput::Prepared { attempt, vote } => {

@@ -5,11 +5,13 @@ use std::mem::take;
 use bytes::Bytes;
 use kore_model::{Term, Timestamp};
 
+use crate::intent_ring::IntentId;
 use crate::output::Outputs;
+use crate::prefetch::{CommandRun, Footprint, ReadCommand};
 use crate::sub_batch::SubBatchRef;
 use crate::{
-    ApplyOutput, BatchCommand, DecideCommand, DecideResult, Decision, ForgetCommand, PartResults,
-    PrepareCommand, RaftGroupCommand, RaftGroupState, ResolveCommand, TimeBounds, epoch, flat,
+    Ack, ApplyOutput, Attempt, BatchCommand, DecideCommand, DecideResult, Decision, PartResults,
+    PrepareCommand, RaftGroupCommand, RaftGroupState, ResolveCommand, TimeBounds, Vote, epoch,
 };
 
 /// The time bounds have a fixed size, so that they can be filled in last.
@@ -87,10 +89,37 @@ pub fn restore_point_in(entry: &[u8]) -> Option<kore_model::RestorePoint> {
     }
 }
 
+/// A function that takes outputs, with an entry point for each result that every batch has. If the function
+/// is inlined into those, only the code for that one kind of output is left in each.
+trait Observe {
+    fn any(&mut self, output: ApplyOutput, state: &RaftGroupState);
+    fn prepared(&mut self, attempt: &Attempt, vote: Option<Vote>, state: &RaftGroupState);
+    fn decided(&mut self, attempt: &Attempt, result: DecideResult, state: &RaftGroupState);
+    fn resolved(&mut self, attempt: &Attempt, ack: Option<Ack>, state: &RaftGroupState);
+}
+
+impl<F: FnMut(ApplyOutput, &RaftGroupState)> Observe for F {
+    fn any(&mut self, output: ApplyOutput, state: &RaftGroupState) {
+        self(output, state);
+    }
+
+    fn prepared(&mut self, &attempt: &Attempt, vote: Option<Vote>, state: &RaftGroupState) {
+        self(ApplyOutput::Prepared { attempt, vote }, state);
+    }
+
+    fn decided(&mut self, &attempt: &Attempt, result: DecideResult, state: &RaftGroupState) {
+        self(ApplyOutput::Decided { attempt, result }, state);
+    }
+
+    fn resolved(&mut self, &attempt: &Attempt, ack: Option<Ack>, state: &RaftGroupState) {
+        self(ApplyOutput::Resolved { attempt, ack }, state);
+    }
+}
+
 /// Takes the outputs of the commands of one entry.
 struct Observer<'a> {
     role: ApplyRole,
-    observe: &'a mut dyn FnMut(ApplyOutput, &RaftGroupState),
+    observe: &'a mut dyn Observe,
     /// Those of the current command, which it has yet to be shown.
     outputs: Outputs,
     /// Those that follow the command's result.
@@ -119,9 +148,9 @@ impl RaftGroupState {
         &mut self,
         term: Term,
         entry: &Bytes,
-        mut observe: impl FnMut(ApplyOutput, &Self),
+        observe: impl FnMut(ApplyOutput, &Self),
     ) -> postcard::Result<()> {
-        self.apply_as(ApplyRole::Leader, term, entry, &mut observe)
+        self.apply_as(ApplyRole::Leader, term, entry, observe)
     }
 
     /// Like [`Self::apply`], with only the outputs that the role needs.
@@ -130,7 +159,17 @@ impl RaftGroupState {
         role: ApplyRole,
         term: Term,
         entry: &Bytes,
-        observe: &mut dyn FnMut(ApplyOutput, &Self),
+        mut observe: impl FnMut(ApplyOutput, &Self),
+    ) -> postcard::Result<()> {
+        self.apply_entry(role, term, entry, &mut observe)
+    }
+
+    fn apply_entry(
+        &mut self,
+        role: ApplyRole,
+        term: Term,
+        entry: &Bytes,
+        observe: &mut dyn Observe,
     ) -> postcard::Result<()> {
         let (time_bounds, rest) =
             entry.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
@@ -152,61 +191,65 @@ impl RaftGroupState {
     }
 
     /// `commands` is a slice of `buffer`.
-    fn apply_commands(
+    fn apply_commands<'a>(
         &mut self,
-        mut commands: &[u8],
-        buffer: &Bytes,
+        mut commands: &'a [u8],
+        buffer: &'a Bytes,
         observer: &mut Observer,
     ) -> postcard::Result<()> {
-        let mut unfetched = commands.len();
-        while let [tag, ..] = *commands {
-            if commands.len() <= unfetched && BatchCommand::begins(commands) {
-                unfetched = self.prefetch_for(commands, buffer);
+        let mut run = CommandRun::new();
+        while !commands.is_empty() {
+            if !BatchCommand::begins(commands) {
+                commands = self.apply_general(commands, observer)?;
+                continue;
             }
-            let rest = match tag {
-                flat::PREPARE => self.apply_prepare(commands, buffer, observer),
-                flat::DECIDE => self.apply_decide(commands, buffer, observer),
-                flat::RESOLVE => self.apply_resolve(commands, observer),
-                flat::FORGET => self.apply_forget(commands),
-                _ => Some(self.apply_general(commands, observer)?),
-            };
-            commands = rest.ok_or(MALFORMED)?;
+            run.clear();
+            commands = self.read_ahead(commands, buffer, &mut run);
+            if run.is_empty() {
+                return Err(MALFORMED);
+            }
+            for command in &run {
+                match command {
+                    ReadCommand::Prepare(prepare, sub_batch, footprint) => {
+                        self.apply_prepare(prepare, sub_batch, footprint, observer)
+                    }
+                    ReadCommand::Decide(decide, sub_batch) => {
+                        self.apply_decide(decide, sub_batch, observer).ok_or(MALFORMED)?
+                    }
+                    ReadCommand::Resolve(resolve, likely) => {
+                        self.apply_resolve(resolve, *likely, observer).ok_or(MALFORMED)?
+                    }
+                    ReadCommand::Forget(forget) => self.records.forget(*forget),
+                }
+            }
         }
         Ok(())
     }
 
-    /// This and the next four apply the first of the commands, and return the rest.
     #[inline(never)]
-    fn apply_prepare<'a>(
+    fn apply_prepare(
         &mut self,
-        commands: &'a [u8],
-        buffer: &Bytes,
+        prepare: &PrepareCommand,
+        sub_batch: &SubBatchRef,
+        footprint: &Option<Footprint>,
         observer: &mut Observer,
-    ) -> Option<&'a [u8]> {
-        let (prepare, rest) = PrepareCommand::read(commands)?;
-        let prepared = self.prepare(&prepare, &SubBatchRef::open(prepare.sub_batch, buffer)?);
+    ) {
+        let prepared = self.prepare(prepare, sub_batch, footprint);
         self.end_command(
             observer,
             #[inline(always)]
-            |state| {
-                Some(ApplyOutput::Prepared {
-                    attempt: prepare.attempt,
-                    vote: state.vote_of(prepared),
-                })
-            },
+            |state, observe| observe.prepared(&prepare.attempt, state.vote_of(prepared), state),
         );
-        Some(rest)
     }
 
+    /// This and the next return `None` if the command's tail is malformed.
     #[inline(never)]
-    fn apply_decide<'a>(
+    fn apply_decide(
         &mut self,
-        commands: &'a [u8],
-        buffer: &Bytes,
+        decide: &DecideCommand,
+        sub_batch: &SubBatchRef,
         observer: &mut Observer,
-    ) -> Option<&'a [u8]> {
-        let (decide, rest) = DecideCommand::read(commands)?;
-        let sub_batch = &SubBatchRef::open(decide.sub_batch, buffer)?;
+    ) -> Option<()> {
         let tail;
         let votes = match decide.is_plain() {
             true => Ok(&PartResults::NONE),
@@ -215,29 +258,29 @@ impl RaftGroupState {
                 tail.as_ref()
             }
         };
-        let other = self.decide(&decide, votes, sub_batch, &mut observer.outputs);
+        let other = self.decide(decide, votes, sub_batch, &mut observer.outputs);
         self.end_command(
             observer,
             #[inline(always)]
-            |state| {
+            |state, observe| {
                 let result = other.map_or_else(
                     || DecideResult::Final(Ok(state.spares.results.receipt())),
                     |it| *it,
                 );
-                Some(ApplyOutput::Decided { attempt: decide.attempt, result })
+                observe.decided(&decide.attempt, result, state);
             },
         );
         self.spares.results.clear();
-        Some(rest)
+        Some(())
     }
 
     #[inline(never)]
-    fn apply_resolve<'a>(
+    fn apply_resolve(
         &mut self,
-        commands: &'a [u8],
+        resolve: &ResolveCommand,
+        likely: Option<IntentId>,
         observer: &mut Observer,
-    ) -> Option<&'a [u8]> {
-        let (resolve, rest) = ResolveCommand::read(commands)?;
+    ) -> Option<()> {
         let tail;
         let decision = match resolve.is_plain() {
             true => &Decision::Commit(None),
@@ -246,35 +289,26 @@ impl RaftGroupState {
                 &tail
             }
         };
-        let ack = self.resolve(&resolve, decision, &mut observer.outputs);
+        let ack = self.resolve(resolve, likely, decision, &mut observer.outputs);
         let is_finished = !matches!(observer.outputs.last(), Some(ApplyOutput::Unfinished(_)));
         self.end_command(
             observer,
             #[inline(always)]
-            |_| {
+            |state, observe| {
                 if is_finished {
-                    Some(ApplyOutput::Resolved { attempt: resolve.attempt, ack })
-                } else {
-                    None
+                    observe.resolved(&resolve.attempt, ack, state);
                 }
             },
         );
-        Some(rest)
+        Some(())
     }
 
-    #[inline(never)]
-    fn apply_forget<'a>(&mut self, commands: &'a [u8]) -> Option<&'a [u8]> {
-        let (forget, rest) = ForgetCommand::read(commands)?;
-        self.records.forget(forget);
-        Some(rest)
-    }
-
-    /// Does what follows from a command, and shows its outputs. Only a leader is shown its `result`.
+    /// Does what follows from a command, and shows its outputs. Only a leader is shown its result.
     #[inline(always)]
     fn end_command(
         &mut self,
         observer: &mut Observer,
-        result: impl FnOnce(&Self) -> Option<ApplyOutput>,
+        show_result: impl FnOnce(&Self, &mut dyn Observe),
     ) {
         let has_sequels = !self.wake_candidates.is_empty() || !self.changes.is_empty();
         if has_sequels {
@@ -283,10 +317,8 @@ impl RaftGroupState {
         if !observer.outputs.is_empty() {
             observer.show_outputs(self);
         }
-        if observer.role == ApplyRole::Leader
-            && let Some(result) = result(self)
-        {
-            (observer.observe)(result, self);
+        if observer.role == ApplyRole::Leader {
+            show_result(self, observer.observe);
         }
         if has_sequels {
             observer.outputs.append(&mut observer.sequels);
@@ -318,7 +350,7 @@ impl RaftGroupState {
         } else {
             self.apply_rare_command(command, &mut observer.outputs);
             self.digest_basis();
-            self.end_command(observer, |_| None);
+            self.end_command(observer, |_, _| {});
         }
         Ok(rest)
     }
@@ -369,8 +401,8 @@ impl Observer<'_> {
         if self.outputs.len() == 1
             && let Some(only) = self.outputs.pop()
         {
-            return (self.observe)(only, state);
+            return self.observe.any(only, state);
         }
-        self.outputs.drain(..).for_each(|output| (self.observe)(output, state));
+        self.outputs.drain(..).for_each(|output| self.observe.any(output, state));
     }
 }

@@ -24,10 +24,10 @@ use crate::{
     PlainWrites, Priority, SessionId,
 };
 
-pub(crate) const PREPARE: u8 = 0x80;
-pub(crate) const DECIDE: u8 = 0x81;
-pub(crate) const RESOLVE: u8 = 0x82;
-pub(crate) const FORGET: u8 = 0x83;
+const PREPARE: u8 = 0x80;
+const DECIDE: u8 = 0x81;
+const RESOLVE: u8 = 0x82;
+const FORGET: u8 = 0x83;
 
 /// How postcard begins a [`Decision::Commit`] that has a receipt.
 const WITH_RECEIPT: [u8; 2] = [2, 1];

@@ -9,7 +9,8 @@
 
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::iter::repeat_n;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::ptr::NonNull;
 
 use hashbrown::DefaultHashBuilder;
 
@@ -61,8 +62,8 @@ pub(crate) struct Probe<'a, T> {
 }
 
 /// Where a search began. It is only good for a prefetch, which is in vain if the array has moved since.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ProbeAddress(usize);
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ProbeAddress(NonZeroUsize);
 
 impl<T: Copy> Probe<'_, T> {
     /// The first value with the hash.
@@ -80,7 +81,7 @@ impl<T: Copy> Probe<'_, T> {
 
     #[inline(always)]
     pub fn address(self) -> ProbeAddress {
-        ProbeAddress(self.slots.as_ptr().addr())
+        ProbeAddress(NonNull::from(self.slots).addr())
     }
 }
 
@@ -88,7 +89,7 @@ impl ProbeAddress {
     /// Prefetches the slots that most searches read.
     #[inline(always)]
     pub fn prefetch(self) {
-        prefetch_bytes(std::ptr::without_provenance::<u8>(self.0), 40);
+        prefetch_bytes(std::ptr::without_provenance::<u8>(self.0.get()), 40);
     }
 }
 

@@ -68,19 +68,20 @@ impl Intent {
         resolve.position.is_none_or(|position| position == self.position)
     }
 
-    /// Drops the rest. For one with plain results, that takes a third of the instructions that the derived code does.
-    #[inline(always)]
-    pub fn into_sub_batch(self) -> SubBatch {
-        if let IntentState::Voted(Vote::Yes { results, .. }) = self.state {
-            results.discard();
-        }
-        self.sub_batch
-    }
-
     /// Its vote, if it has cast one and is not yet applied.
     #[inline(always)]
     pub fn pending_vote(&self) -> Option<&Vote> {
         if let IntentState::Voted(vote) = &self.state { Some(vote) } else { None }
+    }
+}
+
+impl IntentState {
+    /// Drops it. With plain results, that takes a third of the instructions that the derived code does.
+    #[inline(always)]
+    pub fn discard(self) {
+        if let Self::Voted(Vote::Yes { results, .. }) = self {
+            results.discard();
+        }
     }
 }
 
@@ -179,22 +180,15 @@ impl RaftGroupState {
         position
     }
 
-    /// Adds the newest intent, and puts it at the back of the queue of each lock that it needs.
+    /// Puts a new intent at the back of the queue of each lock that it needs.
     #[inline(always)]
-    pub(crate) fn add_intent(
-        &mut self,
-        attempt: Attempt,
-        intent: Intent,
-        sub_batch: &SubBatchRef,
-    ) -> IntentId {
-        let id = self.intents.push(attempt, intent);
+    pub(crate) fn lock_all(&mut self, id: IntentId, sub_batch: &SubBatchRef) {
         if let Some(lock) = sub_batch.id_lock() {
             self.intents.lock(id, lock);
         }
         for lock in sub_batch.stored_locks() {
             self.intents.lock(id, lock);
         }
-        id
     }
 
     /// Adds an intent that has yet to vote.
@@ -209,7 +203,9 @@ impl RaftGroupState {
         let (since, shared) = (self.time_bounds.earliest, sub_batch.to_shared());
         let state = IntentState::Queued;
         let intent = Intent { position, since, priority, sub_batch: shared, state, ttl_start };
-        self.add_intent(attempt, intent, sub_batch)
+        let id = self.intents.push(attempt, intent);
+        self.lock_all(id, sub_batch);
+        id
     }
 
     /// Rule 6: after the sub-batch is applied, releases all its locks but those on the request ID

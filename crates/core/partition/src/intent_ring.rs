@@ -11,11 +11,14 @@ use std::ops::Index;
 use crate::hash_index::ProbeAddress;
 use crate::intent::{Intent, IntentState};
 use crate::locks::{Lock, LockMode, LockTarget, Locks};
+use crate::prefetch::Footprint;
 use crate::slab::Slab;
 use crate::{ApplyPosition, Attempt, KeyRef, Vote};
 
 /// The ring never shrinks below this, so that it does not with every round of batches.
 const SPARE_SLOTS: usize = 256;
+/// With at least so many, few chains have a second link.
+const BUCKETS_PER_LINK: usize = 2;
 /// The link that stands for both ends of the ring, and for the end of a chain. A slot's link has the slot's number plus one.
 const ENDS: u32 = 0;
 
@@ -25,9 +28,9 @@ pub(crate) struct IntentId(pub u32);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Intents {
-    slots: Slab<(Attempt, Intent)>,
+    slots: Slab<(Attempt, Intent, Option<Footprint>)>,
     links: Vec<Link>,
-    /// The first link of each chain. Their number is a power of two, and at least that of the links.
+    /// The first link of each chain. Their number is a power of two.
     buckets: Vec<u32>,
     len: usize,
     locks: Locks,
@@ -86,6 +89,24 @@ impl Intents {
         )
     }
 
+    /// The same, with no search if it is in the `likely` slot.
+    #[inline(always)]
+    pub fn find_near(&self, likely: Option<IntentId>, attempt: &Attempt) -> Option<IntentId> {
+        let has_it = |id: &IntentId| self.slots.get(id.slot()).is_some_and(|it| it.0 == *attempt);
+        likely.filter(has_it).or_else(|| self.find_elsewhere(attempt))
+    }
+
+    #[inline(never)]
+    fn find_elsewhere(&self, attempt: &Attempt) -> Option<IntentId> {
+        self.find(*attempt)
+    }
+
+    #[inline(always)]
+    pub fn with_footprint(&self, id: IntentId) -> (&Intent, &Option<Footprint>) {
+        let (_, intent, footprint) = &self.slots[id.slot()];
+        (intent, footprint)
+    }
+
     #[inline]
     pub fn get(&self, attempt: Attempt) -> Option<&Intent> {
         self.find(attempt).map(|id| &self[id])
@@ -120,7 +141,7 @@ impl Intents {
 
     /// The caller must not change an intent's position or its state.
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Intent> {
-        self.slots.values_mut().map(|(_, intent)| intent)
+        self.slots.values_mut().map(|(_, intent, _)| intent)
     }
 
     /// Like [`Self::values_mut`], for one.
@@ -137,36 +158,53 @@ impl Intents {
     }
 
     /// Adds the newest intent, with no lock. Its attempt must have none.
-    #[inline(always)]
     pub fn push(&mut self, attempt: Attempt, intent: Intent) -> IntentId {
+        self.push_with(attempt, &None, || intent)
+    }
+
+    /// The same. The intent is made in its slot, and so is not copied.
+    #[inline(always)]
+    pub fn push_with(
+        &mut self,
+        attempt: Attempt,
+        footprint: &Option<Footprint>,
+        make: impl FnOnce() -> Intent,
+    ) -> IntentId {
+        let (slot, (_, intent, _)) = self.slots.insert_with(
+            #[inline(always)]
+            || (attempt, make(), *footprint),
+        );
         self.totals.count(&intent.state, 1);
-        let id = IntentId(self.slots.insert((attempt, intent)) as u32);
+        let id = IntentId(slot as u32);
         if self.links.len() == id.link() as usize {
             self.add_link();
         }
-        self.link_last(id);
-        self.chain(id, hash_of(attempt));
-        self.len += 1;
+        let (links, hash) = (&mut self.links[..], hash_of(attempt));
+        let bucket = bucket_of(hash, &self.buckets);
+        let next_in_bucket = std::mem::replace(&mut self.buckets[bucket], id.link());
+        let older = link_last(links, id);
+        links[id.link() as usize] = Link { older, newer: ENDS, next_in_bucket, hash };
+        self.len = self.len.wrapping_add(1);
         id
     }
 
     /// Removes an intent, whose locks the caller must release.
     #[inline(always)]
     pub fn take(&mut self, id: IntentId) -> Intent {
-        let Link { hash, next_in_bucket, .. } = self.links[id.link() as usize];
-        let bucket = self.bucket(hash);
+        let links = &mut self.links[..];
+        let link @ Link { hash, next_in_bucket, .. } = links[id.link() as usize];
+        let bucket = bucket_of(hash, &self.buckets);
         let mut from = &mut self.buckets[bucket];
         while *from != id.link() {
             assert_ne!(*from, ENDS, "every intent is in its chain");
             let next = *from as usize;
-            from = &mut self.links[next].next_in_bucket;
+            from = &mut links[next].next_in_bucket;
         }
         *from = next_in_bucket;
-        self.unlink(id);
+        unlink(links, link);
         self.len -= 1;
-        let (_, intent) = self.slots.remove(id.slot());
-        self.totals.count(&intent.state, -1);
-        intent
+        self.totals.count(&self.slots[id.slot()].1.state, -1);
+        self.slots.remove(id.slot()).1
     }
 
     #[inline(always)]
@@ -179,8 +217,10 @@ impl Intents {
     /// Gives the intent a position above that of every other.
     pub fn renew(&mut self, id: IntentId, position: ApplyPosition) {
         self.get_mut(id).position = position;
-        self.unlink(id);
-        self.link_last(id);
+        let link = self.links[id.link() as usize];
+        unlink(&mut self.links, link);
+        let older = link_last(&mut self.links, id);
+        self.links[id.link() as usize] = Link { older, newer: ENDS, ..link };
     }
 
     /// Puts intents that were loaded in any order into that of their positions.
@@ -256,24 +296,9 @@ impl Intents {
     }
 
     #[inline(always)]
-    fn link_last(&mut self, id: IntentId) {
-        let older = std::mem::replace(&mut self.links[ENDS as usize].older, id.link());
-        self.links[older as usize].newer = id.link();
-        let link = &mut self.links[id.link() as usize];
-        (link.older, link.newer) = (older, ENDS);
-    }
-
-    #[inline(always)]
-    fn unlink(&mut self, id: IntentId) {
-        let Link { older, newer, .. } = self.links[id.link() as usize];
-        self.links[older as usize].newer = newer;
-        self.links[newer as usize].older = older;
-    }
-
-    #[inline(always)]
     fn search(&self, attempt: Attempt, is_match: impl Fn(IntentId) -> bool) -> Option<IntentId> {
         let hash = hash_of(attempt);
-        let mut at = self.buckets[self.bucket(hash)];
+        let mut at = self.buckets[bucket_of(hash, &self.buckets)];
         loop {
             let (id, link) = (IntentId(at.checked_sub(1)?), &self.links[at as usize]);
             if link.hash == hash && is_match(id) {
@@ -283,29 +308,38 @@ impl Intents {
         }
     }
 
-    #[inline(always)]
-    fn bucket(&self, hash: u32) -> usize {
-        hash as usize & self.buckets.len().wrapping_sub(1)
-    }
-
-    #[inline(always)]
-    fn chain(&mut self, id: IntentId, hash: u32) {
-        let bucket = self.bucket(hash);
-        let link = &mut self.links[id.link() as usize];
-        link.hash = hash;
-        link.next_in_bucket = std::mem::replace(&mut self.buckets[bucket], id.link());
-    }
-
     #[cold]
     fn add_link(&mut self) {
         self.links.push(Link::default());
-        if self.buckets.len() < self.links.len() {
-            self.buckets = vec![ENDS; 4 * self.buckets.len()];
+        if self.buckets.len() < BUCKETS_PER_LINK * self.links.len() {
+            self.buckets =
+                vec![ENDS; (2 * BUCKETS_PER_LINK * self.links.len()).next_power_of_two()];
             for id in Vec::from_iter(self.ids()) {
-                self.chain(id, self.links[id.link() as usize].hash);
+                let link = &mut self.links[id.link() as usize];
+                let bucket = bucket_of(link.hash, &self.buckets);
+                link.next_in_bucket = std::mem::replace(&mut self.buckets[bucket], id.link());
             }
         }
     }
+}
+
+/// Makes the ring's newest link lead to this one, and returns that which was the newest.
+#[inline(always)]
+fn link_last(links: &mut [Link], id: IntentId) -> u32 {
+    let older = std::mem::replace(&mut links[ENDS as usize].older, id.link());
+    links[older as usize].newer = id.link();
+    older
+}
+
+#[inline(always)]
+fn unlink(links: &mut [Link], Link { older, newer, .. }: Link) {
+    links[older as usize].newer = newer;
+    links[newer as usize].older = older;
+}
+
+#[inline(always)]
+fn bucket_of(hash: u32, buckets: &[u32]) -> usize {
+    hash as usize & buckets.len().wrapping_sub(1)
 }
 
 impl Totals {

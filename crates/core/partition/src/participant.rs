@@ -1,13 +1,14 @@
 //! Applying a Prepare and a Resolve at a participant, which is any Raft group of a batch other than
 //! its home.
 
-use kore_model::FinalOutcome;
+use kore_model::{FinalOutcome, Timestamp};
 
 use crate::evaluate::EvalError;
 use crate::intent::{Intent, IntentState, WaitDie};
 use crate::intent_ring::IntentId;
 use crate::locks::Lock;
 use crate::output::Outputs;
+use crate::prefetch::Footprint;
 use crate::sub_batch::SubBatchRef;
 use crate::{
     Ack, ApplyOutput, ApplyPosition, Attempt, Decision, PartResults, PrepareCommand,
@@ -39,8 +40,9 @@ impl RaftGroupState {
         &mut self,
         prepare: &PrepareCommand,
         sub_batch: &SubBatchRef,
+        footprint: &Option<Footprint>,
     ) -> Prepared {
-        let PrepareCommand { attempt, priority, .. } = *prepare;
+        let &PrepareCommand { attempt, ref priority, .. } = prepare;
         if let Some(id) = self.intents.find(attempt) {
             return Prepared::Held(id);
         }
@@ -56,7 +58,7 @@ impl RaftGroupState {
             let vote = if is_settled { Vote::Duplicate(duplicate) } else { Vote::Conflict };
             return Prepared::Refused(vote.into());
         }
-        let action = self.wait_die(None, &prepare.priority, sub_batch);
+        let action = self.wait_die(None, priority, sub_batch);
         if action == WaitDie::Die {
             return Prepared::Refused(Box::new(Vote::Conflict));
         }
@@ -65,7 +67,7 @@ impl RaftGroupState {
         if action == WaitDie::Wait {
             return Prepared::Held(self.enqueue(
                 (attempt, position),
-                priority,
+                *priority,
                 ttl_start,
                 sub_batch,
             ));
@@ -73,7 +75,7 @@ impl RaftGroupState {
         let results = match self.evaluate(request_id.as_ref(), sub_batch, precheck) {
             Ok(results) => results,
             Err(error) => {
-                let id = self.enqueue((attempt, position), priority, ttl_start, sub_batch);
+                let id = self.enqueue((attempt, position), *priority, ttl_start, sub_batch);
                 return Prepared::Refused(self.vote_against(id, sub_batch, error).into());
             }
         };
@@ -81,9 +83,17 @@ impl RaftGroupState {
             self.note_start();
         }
         let (since, shared) = (self.time_bounds.earliest, sub_batch.to_shared());
-        let state = IntentState::Voted(Vote::Yes { position, results });
-        let intent = Intent { position, since, priority, sub_batch: shared, state, ttl_start };
-        Prepared::Held(self.add_intent(attempt, intent, sub_batch))
+        let id = self.intents.push_with(
+            attempt,
+            footprint,
+            #[inline(always)]
+            || {
+                let state = IntentState::Voted(Vote::Yes { position, results });
+                Intent { position, since, priority: *priority, sub_batch: shared, state, ttl_start }
+            },
+        );
+        self.lock_all(id, sub_batch);
+        Prepared::Held(id)
     }
 
     #[inline(always)]
@@ -143,29 +153,32 @@ impl RaftGroupState {
     pub(crate) fn resolve(
         &mut self,
         resolve: &ResolveCommand,
+        likely: Option<IntentId>,
         decision: &Decision,
         out: &mut Outputs,
     ) -> Option<Ack> {
         let Decision::Commit(receipt) = decision else {
             return self.resolve_otherwise(resolve, decision, out);
         };
-        let Some(id) = self.find_for(resolve, decision) else {
+        let Some(id) = self.find_for(resolve, likely, decision) else {
             return self.resolve_without_intent(resolve, decision);
         };
-        let mut intent = self.intents.take(id);
-        self.start_ttls_at(resolve, &mut intent.ttl_start);
-        let sub_batch = &intent.sub_batch.open();
+        let Intent { position, sub_batch: shared, state, mut ttl_start, .. } =
+            self.intents.take(id);
+        self.start_ttls_at(resolve, &mut ttl_start);
+        let sub_batch = &shared.open();
         self.unlock(id, sub_batch.id_lock());
         self.unlock(id, sub_batch.stored_locks());
         // No step is left, unless an old disk has lost some that home was told of.
-        while !self.apply_intent(&intent, sub_batch, out) {}
+        while !self.apply_in_state(&state, position, ttl_start, sub_batch, out) {}
+        state.discard();
         self.spares.results.clear();
         if let Some(id) = &sub_batch.id() {
             let receipt = receipt.as_ref().expect("the ID's partition is told the outcome");
             self.note_start();
             self.request_ids.remember(id, receipt.outcome_bytes(), self.time_bounds);
         }
-        self.spares.resolved.push(intent.into_sub_batch());
+        self.spares.resolved.push(shared);
         Some(Ack::Resolved)
     }
 
@@ -176,7 +189,7 @@ impl RaftGroupState {
         decision: &Decision,
         out: &mut Outputs,
     ) -> Option<Ack> {
-        let Some(id) = self.find_for(resolve, decision) else {
+        let Some(id) = self.find_for(resolve, None, decision) else {
             return self.resolve_without_intent(resolve, decision);
         };
         if *decision == Decision::AssignOffsets {
@@ -201,8 +214,13 @@ impl RaftGroupState {
 
     /// The intent that is to take the decision.
     #[inline(always)]
-    fn find_for(&mut self, resolve: &ResolveCommand, decision: &Decision) -> Option<IntentId> {
-        let id = self.intents.find(resolve.attempt)?;
+    fn find_for(
+        &mut self,
+        resolve: &ResolveCommand,
+        likely: Option<IntentId>,
+        decision: &Decision,
+    ) -> Option<IntentId> {
+        let id = self.intents.find_near(likely, &resolve.attempt)?;
         match &self.intents[id] {
             intent if !intent.is_named_by(resolve) => None,
             Intent { state: IntentState::Voted(Vote::Yes { .. }), .. } => Some(id),
@@ -292,19 +310,31 @@ impl RaftGroupState {
 
     /// Applies an intent's sub-batch unless that has been done, and gathers its events' offsets.
     /// Returns false if it has more staged rows to publish.
-    #[inline(always)]
     pub(crate) fn apply_intent(
         &mut self,
         Intent { state, position, ttl_start, .. }: &Intent,
         sub_batch: &SubBatchRef,
         out: &mut Outputs,
     ) -> bool {
+        self.apply_in_state(state, *position, *ttl_start, sub_batch, out)
+    }
+
+    /// The same, for the fields of an intent that has been taken apart.
+    #[inline(always)]
+    fn apply_in_state(
+        &mut self,
+        state: &IntentState,
+        position: ApplyPosition,
+        ttl_start: Option<Timestamp>,
+        sub_batch: &SubBatchRef,
+        out: &mut Outputs,
+    ) -> bool {
         match state {
             IntentState::Voted(Vote::Yes { results, .. }) => {
-                if !self.apply_sub_batch(sub_batch, results, *ttl_start, out) {
+                if !self.apply_sub_batch(sub_batch, results, ttl_start, out) {
                     return false;
                 }
-                self.note_applied(*position, sub_batch);
+                self.note_applied(position, sub_batch);
             }
             IntentState::Applied(offsets) => self.spares.results.add(offsets),
             _ => panic!("a batch committed without our vote: {state:?}"),
@@ -332,7 +362,7 @@ impl RaftGroupState {
         let (is_checked, begins_ttl, open) = (true, false, &sub_batch.open());
         let sub_batch = sub_batch.bytes();
         let prepare = PrepareCommand { attempt, priority, is_checked, begins_ttl, sub_batch };
-        let prepared = self.prepare(&prepare, open);
+        let prepared = self.prepare(&prepare, open, &None);
         self.vote_of(prepared)
     }
 
@@ -344,7 +374,7 @@ impl RaftGroupState {
     ) -> Option<Ack> {
         let mut bytes = Vec::new();
         ResolveCommand::write(attempt, position, decision, None, &mut bytes);
-        self.resolve(&ResolveCommand::read(&bytes).unwrap().0, decision, &mut Outputs::new())
+        self.resolve(&ResolveCommand::read(&bytes).unwrap().0, None, decision, &mut Outputs::new())
     }
 }
 

@@ -1,4 +1,4 @@
-//! Asks for the memory that commands will read, before they are applied.
+//! Reads commands ahead, and asks for the memory that they will read before they are applied.
 //!
 //! A lookup waits for memory three times in a row: for the table's index, the page and the row. A Resolve first waits for
 //! its intent and its sub-batch. Those waits overlap if several commands take each step together. Nothing here changes
@@ -7,9 +7,14 @@
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 
+use crate::hash_index::ProbeAddress;
+use crate::intent_ring::IntentId;
 use crate::sub_batch::{Kinds, SubBatchRef};
 use crate::table::{RowProbe, Table};
-use crate::{BatchCommand, KeyRef, RaftGroupState, RowKey};
+use crate::{
+    BatchCommand, DecideCommand, ForgetCommand, KeyRef, PrepareCommand, RaftGroupState,
+    ResolveCommand, RowKey,
+};
 
 /// How many commands, or expired rows, take each step together.
 pub(crate) const PREFETCH_MAX: usize = 32;
@@ -18,66 +23,120 @@ pub(crate) const LOOKUPS_MAX: usize = 96;
 
 type Rows<'a> = ArrayVec<RowProbe<'a>, LOOKUPS_MAX>;
 
+/// Consecutive commands of an entry, which are decoded once for their prefetch and their application.
+pub(crate) type CommandRun<'a> = ArrayVec<ReadCommand<'a>, PREFETCH_MAX>;
+
+/// A [`BatchCommand`], with what its prefetch has found.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum ReadCommand<'a> {
+    Prepare(PrepareCommand<'a>, SubBatchRef<'a>, Option<Footprint>),
+    Decide(DecideCommand<'a>, SubBatchRef<'a>),
+    /// It has the slot in which its intent most likely is.
+    Resolve(ResolveCommand<'a>, Option<IntentId>),
+    Forget(ForgetCommand),
+}
+
+/// Where a Prepare of one row has searched the locks and the index. Its Resolve will search there too.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Footprint([ProbeAddress; 2]);
+
 impl RaftGroupState {
-    /// Prefetches what the next flat commands will read, and returns the length of what follows
-    /// those. `commands` is a slice of `buffer`.
+    /// Decodes the next flat commands into `run`, prefetches what they will read, and returns the
+    /// bytes that follow them. `commands` is a slice of `buffer`.
     #[inline(never)]
-    pub(crate) fn prefetch_for(&self, mut commands: &[u8], buffer: &Bytes) -> usize {
+    pub(crate) fn read_ahead<'a>(
+        &self,
+        mut commands: &'a [u8],
+        buffer: &'a Bytes,
+        run: &mut CommandRun<'a>,
+    ) -> &'a [u8] {
         prefetch_bytes(commands.as_ptr(), commands.len().min(PREFETCH_MAX * 192));
         let (mut rows, mut intents) = (Rows::new(), ArrayVec::<_, PREFETCH_MAX>::new());
-        for _ in 0..PREFETCH_MAX {
-            let Some((command, rest)) = BatchCommand::read(commands) else { break };
-            commands = rest;
-            let sub_batch = match command {
-                BatchCommand::Prepare(prepare) => prepare.sub_batch,
-                BatchCommand::Decide(decide) => decide.sub_batch,
-                BatchCommand::Resolve(resolve) => {
-                    intents.extend(self.intents.prefetch(resolve.attempt));
-                    continue;
+        while !run.is_full()
+            && let Some((command, rest)) = BatchCommand::read(commands)
+        {
+            match command {
+                BatchCommand::Prepare(prepare) => {
+                    let Some(open) = SubBatchRef::open(prepare.sub_batch, buffer) else { break };
+                    run.push(ReadCommand::Prepare(prepare, open, None));
+                    if let Some(ReadCommand::Prepare(_, open, footprint)) = run.last_mut() {
+                        *footprint = self.prefetch_indexes(open, &mut rows);
+                    }
                 }
-                BatchCommand::Forget(_) => continue,
-            };
-            if let Some(sub_batch) = &SubBatchRef::open(sub_batch, buffer) {
-                self.prefetch_indexes(sub_batch, |row| rows.try_push(row).is_ok());
+                BatchCommand::Decide(decide) => {
+                    let Some(open) = SubBatchRef::open(decide.sub_batch, buffer) else { break };
+                    run.push(ReadCommand::Decide(decide, open));
+                    if let Some(ReadCommand::Decide(_, open)) = run.last() {
+                        self.prefetch_indexes(open, &mut rows);
+                    }
+                }
+                BatchCommand::Resolve(resolve) => {
+                    let id = self.intents.prefetch(resolve.attempt);
+                    run.push(ReadCommand::Resolve(resolve, id));
+                    intents.extend(id);
+                }
+                BatchCommand::Forget(forget) => run.push(ReadCommand::Forget(forget)),
+            }
+            commands = rest;
+        }
+        self.prefetch_last_steps(&intents, &mut rows);
+        commands
+    }
+
+    #[inline(never)]
+    fn prefetch_last_steps<'a>(&'a self, intents: &[IntentId], rows: &mut Rows<'a>) {
+        let mut others = ArrayVec::<_, PREFETCH_MAX>::new();
+        for &id in intents {
+            let (intent, footprint) = self.intents.with_footprint(id);
+            intent.sub_batch.prefetch();
+            match footprint {
+                Some(Footprint(addresses)) => addresses.iter().for_each(|it| it.prefetch()),
+                None => others.push(&intent.sub_batch),
             }
         }
-        let sub_batches = intents.iter().map(|&id| &self.intents[id].sub_batch);
-        sub_batches.clone().for_each(|sub_batch| sub_batch.prefetch());
-        Table::prefetch_rows(&rows);
+        Table::prefetch_rows(rows);
         // A Resolve's rows were fetched for its Prepare, and to fetch them again gained no time.
-        sub_batches.for_each(|it| self.prefetch_indexes(&it.open(), |_| true));
-        commands.len()
+        for sub_batch in &others {
+            rows.clear();
+            self.prefetch_indexes(&sub_batch.open(), rows);
+        }
     }
 
     /// Prefetches the rows that these gets are about to read.
     pub fn prefetch_gets<'a>(&self, keys: impl Iterator<Item = &'a RowKey>) {
         let mut rows = Rows::new();
-        rows.extend(keys.take(LOOKUPS_MAX).filter_map(|key| self.prefetch_row_index(key.into())));
+        for key in keys.take(LOOKUPS_MAX) {
+            self.prefetch_row_index(key.into()).into_iter().for_each(|row| rows.push(row));
+        }
         Table::prefetch_rows(&rows);
     }
 
-    /// Gives `keep` each row's table and hash, until that has no room.
+    /// Adds the sub-batch's rows to `rows`, as far as that has room.
     #[inline(always)]
     fn prefetch_indexes<'a>(
         &'a self,
         sub_batch: &SubBatchRef,
-        mut keep: impl FnMut(RowProbe<'a>) -> bool,
-    ) {
+        rows: &mut Rows<'a>,
+    ) -> Option<Footprint> {
         // Most sub-batches have one. A larger one soon has the whole table in the cache.
-        if let Some(target) = sub_batch.first_lock_target() {
-            self.intents.prefetch_lock(target);
-        }
+        let mut lock = sub_batch.first_lock_target().map(|it| self.intents.prefetch_lock(it));
         if let Some((digest, is_generated)) = sub_batch.id_digest() {
             self.request_ids.prefetch(digest, is_generated);
+            lock = None;
         }
         if sub_batch.kinds() == Kinds::EVENT {
-            return;
+            return None;
         }
-        for op in sub_batch.ops().take(LOOKUPS_MAX) {
-            if !op.is_on_row() || !self.prefetch_row_index(op.key()).is_some_and(&mut keep) {
+        let first = rows.len();
+        for op in sub_batch.ops() {
+            if !op.is_on_row() {
                 break;
             }
+            rows.try_push(self.prefetch_row_index(op.key())?).ok()?;
         }
+        let [only] = rows[first..] else { return None };
+        Some(Footprint([lock?, only.address()]))
     }
 
     #[inline(always)]

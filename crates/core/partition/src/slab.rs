@@ -35,10 +35,17 @@ impl<T> Slab<T> {
 
     #[inline(always)]
     pub fn insert(&mut self, value: T) -> usize {
-        let slot = self.free.pop().map_or_else(|| self.grow(), |slot| slot as usize);
+        self.insert_with(|| value).0
+    }
+
+    /// Nothing that can panic comes after `make`, so the compiler writes the value straight into its slot.
+    #[inline(always)]
+    pub fn insert_with(&mut self, make: impl FnOnce() -> T) -> (usize, &mut T) {
+        let number = self.free.pop().map_or_else(|| self.grow(), |slot| slot as usize);
+        let slot = &mut self.slots[number];
         // The slot is empty, and to drop that would read it.
-        std::mem::forget(self.slots[slot].replace(value));
-        slot
+        std::mem::forget(slot.take());
+        (number, slot.insert(make()))
     }
 
     #[inline(always)]

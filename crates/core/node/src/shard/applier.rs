@@ -111,10 +111,17 @@ impl Applier {
             }
             self.enter_term(entry.term(), effects);
             let (first, mut has_published) = (effects.len(), false);
-            entry::apply(self.role, entry, &mut self.state, effects, |output, state| {
-                has_published |= matches!(output, ApplyOutput::RecordBatchEnded);
-                observe(output, state)
-            })?;
+            entry::apply(
+                self.role,
+                entry,
+                &mut self.state,
+                effects,
+                #[inline(always)]
+                |output, state| {
+                    has_published |= matches!(output, ApplyOutput::RecordBatchEnded);
+                    observe(output, state)
+                },
+            )?;
             if has_published {
                 self.publishing.begin(effects, first);
             }

@@ -172,26 +172,32 @@ pub(crate) fn apply(
         return Ok(());
     }
     let (mut earlier, mut change_bytes) = (effects.len(), 0);
-    Ok(state.apply_as(role, entry.term(), &entry.payload, &mut |output, state| {
-        match &output {
-            ApplyOutput::Prepared { .. }
-            | ApplyOutput::Decided { .. }
-            | ApplyOutput::Resolved { .. } => {
-                return observe(output, state);
-            }
-            ApplyOutput::RecordBatchEnded => earlier = effects.len(),
-            ApplyOutput::Published { log, event, .. } if log.stream.changed_table().is_some() => {
-                if change_bytes >= CHANGES_BYTES {
-                    (earlier, change_bytes) = (effects.len(), 0);
+    Ok(state.apply_as(
+        role,
+        entry.term(),
+        &entry.payload,
+        #[inline(always)]
+        |output, state| {
+            match &output {
+                ApplyOutput::Prepared { .. }
+                | ApplyOutput::Decided { .. }
+                | ApplyOutput::Resolved { .. } => return observe(output, state),
+                ApplyOutput::RecordBatchEnded => earlier = effects.len(),
+                ApplyOutput::Published { log, event, .. }
+                    if log.stream.changed_table().is_some() =>
+                {
+                    if change_bytes >= CHANGES_BYTES {
+                        (earlier, change_bytes) = (effects.len(), 0);
+                    }
+                    change_bytes += event.size();
                 }
-                change_bytes += event.size();
+                _ => {}
             }
-            _ => {}
-        }
-        if let Some(other) = publish(output, state, effects, earlier) {
-            observe(other, state);
-        }
-    })?)
+            if let Some(other) = publish(output, state, effects, earlier) {
+                observe(other, state);
+            }
+        },
+    )?)
 }
 
 /// Merges a Raft group's consecutive events of one stream into one effect, but not into the first

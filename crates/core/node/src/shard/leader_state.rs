@@ -198,16 +198,26 @@ impl LeaderState {
         state: &RaftGroupState,
         cx: &mut Context,
     ) -> Option<()> {
-        self.call(state, cx, |leader, cx| leader.receive(from, letter, cx))
+        self.call(
+            state,
+            cx,
+            #[inline(always)]
+            |leader, cx| leader.receive(from, letter, cx),
+        )
     }
 
     /// Tells two-phase commit the result of an applied command.
-    #[inline]
+    #[inline(always)]
     pub fn observe(&mut self, output: ApplyOutput, state: &RaftGroupState, cx: &mut Context) {
         match output {
             ApplyOutput::SweepCutShort => self.expiry_timer = Interval::default(),
             ApplyOutput::Leapt => self.output.time.note_leap_applied(),
-            output => self.call(state, cx, |leader, cx| leader.observe(output, cx)),
+            output => self.call(
+                state,
+                cx,
+                #[inline(always)]
+                |leader, cx| leader.observe(output, cx),
+            ),
         }
     }
 

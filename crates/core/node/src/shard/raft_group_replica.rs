@@ -225,23 +225,28 @@ impl RaftGroupReplica {
             // The leader's answers follow the entry's events.
             let effects = &mut self.leadership.answers;
             let leader_cx = &mut Context { now: cx.now, state: cx.state, effects };
-            let observe = |output, state: &RaftGroupState| {
-                if let ApplyOutput::Cut(id) = output {
-                    if entry.index() <= self.recovered_to {
-                        return;
+            let applied = self.applier.apply(
+                entry,
+                cx.effects,
+                #[inline(always)]
+                |output, state| match output {
+                    ApplyOutput::Cut(_) if entry.index() <= self.recovered_to => {}
+                    ApplyOutput::Cut(id) => {
+                        self.checkpoints.hold_cut(id, state, now);
+                        let ends = state.layout().split_offsets(state.id(), state.next_offsets());
+                        cut = Some(ends.map(move |(partition, next_offsets)| {
+                            Effect::Events(EventsChange::Cut { id, partition, next_offsets })
+                        }));
                     }
-                    self.checkpoints.hold_cut(id, state, now);
-                    let ends = state.layout().split_offsets(state.id(), state.next_offsets());
-                    cut = Some(ends.map(move |(partition, next_offsets)| {
-                        Effect::Events(EventsChange::Cut { id, partition, next_offsets })
-                    }));
-                } else if let ApplyOutput::Snapshot(command) = output {
-                    snapshot = Some(command);
-                } else if let Some(leader_state) = &mut self.leadership.state {
-                    leader_state.observe(output, state, leader_cx);
-                }
-            };
-            self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
+                    ApplyOutput::Snapshot(command) => snapshot = Some(command),
+                    output => {
+                        if let Some(leader_state) = &mut self.leadership.state {
+                            leader_state.observe(output, state, leader_cx);
+                        }
+                    }
+                },
+            );
+            applied.expect("a leader wrote it");
             if let Some(cut) = cut {
                 cx.effects.extend(cut);
             }
