@@ -26,10 +26,14 @@ impl PendingChanges {
     }
 
     #[inline(always)]
-    pub fn put(&mut self, table: TableId, row: RowRef) {
-        if table.change_stream().is_none() {
-            return;
+    pub fn put(&mut self, table: TableId, row: &RowRef) {
+        if table.change_stream().is_some() {
+            self.note_put(table, row);
         }
+    }
+
+    #[inline(never)]
+    fn note_put(&mut self, table: TableId, row: &RowRef) {
         self.note(KeyRef { table, bytes: row.key }, row.version, || ChangeKind::Put {
             value: Bytes::copy_from_slice(row.value),
             expires: row.expires,
@@ -73,7 +77,7 @@ impl RaftGroupState {
             if !self.dropped.contains(&Collection::Stream(stream)) {
                 let key = change.routing_key.as_ref().unwrap_or(&change.key);
                 let log = EventLogId { stream, partition: self.layout.partition_of_key(key) };
-                self.publish(log, change.into(), out);
+                self.publish(log, || change.into(), out);
             }
         }
     }

@@ -257,13 +257,15 @@ impl RaftGroupState {
         key.table == PRODUCERS_ID
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn apply_event(&mut self, op: Op, buffer: &Bytes, out: &mut Outputs) -> EventOffset {
         let (log, partition, event) = op.event(self.id);
-        EventOffset { partition, offset: self.publish(log, event.to_shared(buffer), out) }
+        let make = || event.to_shared(buffer);
+        EventOffset { partition, offset: self.publish(log, make, out) }
     }
 
     /// Applies what is neither a write nor an event. It breaks if a step leaves staged rows to publish.
+    #[cold]
     #[inline(never)]
     fn apply_part(
         &mut self,
@@ -306,6 +308,7 @@ impl RaftGroupState {
 
     /// Records where a Kafka producer's record batch went. Nothing else writes that row, and the lock
     /// on the producer's own row covers it.
+    #[cold]
     #[inline(never)]
     fn keep_producer_offset(&mut self, sub_batch: &SubBatchRef, first: Offset) {
         let is_wanted = |op: &Op| op.is(Kinds::WRITES) && op.key().table == PRODUCERS_ID;
@@ -389,7 +392,7 @@ impl RaftGroupState {
 
     #[inline(always)]
     fn put_row(&mut self, table: TableId, row: RowRef) {
-        self.changes.put(table, row);
+        self.changes.put(table, &row);
         self.table_mut(table).put(row);
     }
 }

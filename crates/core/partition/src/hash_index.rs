@@ -75,8 +75,13 @@ impl<T: Copy> Probe<'_, T> {
     /// The value with the hash, if there is exactly one.
     #[inline(always)]
     pub fn only(self) -> Option<T> {
-        let mut found = self.slots.iter().map_while(|&it| it).filter(|it| it.0 == self.hash);
-        found.next().filter(|_| found.next().is_none()).map(|it| it.1)
+        let (mut last, mut count) = (None, 0_usize);
+        for &(_, value) in
+            self.slots.iter().map_while(Option::as_ref).filter(|it| it.0 == self.hash)
+        {
+            (last, count) = (Some(value), count.wrapping_add(1));
+        }
+        last.filter(|_| count == 1)
     }
 
     #[inline(always)]
@@ -159,7 +164,7 @@ impl<T: Copy> HashIndex<T> {
         self.find_map(
             hash,
             #[inline(always)]
-            |value| is_match(value).then_some(value),
+            move |value| is_match(value).then_some(value),
         )
     }
 
@@ -212,7 +217,7 @@ impl<T: Copy> HashIndex<T> {
     #[inline(always)]
     pub fn remove(&mut self, hash: KeyHash, is_match: impl Fn(T) -> bool) -> Option<T> {
         let part = self.part_mut(hash);
-        let (slot, found) = part.search(hash, |it| is_match(it).then_some(it));
+        let (slot, found) = part.search(hash, move |it| is_match(it).then_some(it));
         let value = found?;
         part.remove(slot);
         part.shrink();
@@ -278,12 +283,39 @@ impl<T: Copy> ProbeTable<T> {
         hash: KeyHash,
         mut check: impl FnMut(T) -> Option<R>,
     ) -> (usize, Option<R>) {
-        let mut slot = self.home(hash);
+        let (slot, value) = self.next_with(hash, self.home(hash));
+        let Some(value) = value else { return (slot, None) };
+        match check(value) {
+            None => self.search_after(slot, hash, check),
+            found => (slot, found),
+        }
+    }
+
+    /// Two keys seldom share a hash. With this loop out of the way, a search keeps little across its `check`.
+    #[cold]
+    #[inline(never)]
+    fn search_after<R>(
+        &self,
+        mut slot: usize,
+        hash: KeyHash,
+        mut check: impl FnMut(T) -> Option<R>,
+    ) -> (usize, Option<R>) {
+        loop {
+            let value;
+            (slot, value) = self.next_with(hash, slot + 1);
+            match value.map(&mut check) {
+                Some(None) => {}
+                found => return (slot, found.flatten()),
+            }
+        }
+    }
+
+    /// The first slot from this one on that is free or has the hash, and its value.
+    #[inline(always)]
+    fn next_with(&self, hash: KeyHash, mut slot: usize) -> (usize, Option<T>) {
         while let Some((other, value)) = self.slots[slot] {
-            if other == hash
-                && let Some(found) = check(value)
-            {
-                return (slot, Some(found));
+            if other == hash {
+                return (slot, Some(value));
             }
             slot += 1;
         }

@@ -233,7 +233,7 @@ impl Locks {
         self.targets.search(
             self.hash(target),
             #[inline(always)]
-            |Locked(other, holders)| (other == target).then_some(holders),
+            move |Locked(other, holders)| (other == target).then_some(holders),
         )
     }
 

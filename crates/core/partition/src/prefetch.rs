@@ -106,8 +106,10 @@ impl RaftGroupState {
     /// Prefetches the rows that these gets are about to read.
     pub fn prefetch_gets<'a>(&self, keys: impl Iterator<Item = &'a RowKey>) {
         let mut rows = Rows::new();
-        for key in keys.take(LOOKUPS_MAX) {
-            self.prefetch_row_index(key.into()).into_iter().for_each(|row| rows.push(row));
+        for row in keys.filter_map(|key| self.prefetch_row_index(key.into())) {
+            if rows.try_push(row).is_err() {
+                break;
+            }
         }
         Table::prefetch_rows(&rows);
     }

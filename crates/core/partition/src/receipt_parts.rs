@@ -11,6 +11,8 @@ use crate::results::PartResult;
 
 /// Larger buffers than these are freed after their command.
 const RESULTS_MAX: usize = 64;
+/// The packed result of a write or an event has a kind and two numbers at most.
+const RESULT_BYTES_MAX: usize = 1 + 2 * varint::BYTES_MAX;
 
 /// The results so far, each with its number among those of its kind. It is empty between commands,
 /// and keeps its buffers.
@@ -62,7 +64,7 @@ impl ReceiptParts {
 
     pub fn receipt(&self) -> Receipt {
         Receipt {
-            reads: values(&self.reads),
+            reads: if self.reads.is_empty() { Vec::new() } else { values(&self.reads) },
             writes: values(&self.writes),
             events: values(&self.events),
         }
@@ -72,38 +74,46 @@ impl ReceiptParts {
     #[inline]
     pub fn pack(&mut self) -> &[u8] {
         // Two zeros stand for a commit with no reads. After any other start, `clear` frees the buffer.
-        let mut start = 2;
-        if !self.reads.is_empty() {
-            self.packed.clear();
-            crate::encode(&(0u8, values(&self.reads)), &mut self.packed);
-            start = self.packed.len();
-        }
-        let room = start + varint::BYTES_MAX * 3 * (1 + self.writes.len() + self.events.len());
+        let mut at = if self.reads.is_empty() { 2 } else { self.pack_reads() };
+        let results = self.writes.len().wrapping_add(self.events.len());
+        let room = results.wrapping_add(2).wrapping_mul(RESULT_BYTES_MAX).wrapping_add(at);
         if self.packed.len() < room {
-            self.packed.resize(room, 0);
+            self.make_room(room);
         }
-        let out = &mut varint::Writer(&mut self.packed[start..]);
-        out.number(self.writes.len() as u64);
+        let out = &mut self.packed[..];
+        at += varint::put(self.writes.len() as u64, room_at(out, at));
         for (_, written) in &self.writes {
-            match written {
-                WriteResult::Version(version) => {
-                    out.number(0);
-                    out.number(version.0);
+            at += match (written, room_at::<RESULT_BYTES_MAX>(out, at)) {
+                (WriteResult::Version(version), [kind, rest @ ..]) => {
+                    *kind = 0;
+                    1 + varint::put(version.0, room_at(rest, 0))
                 }
-                WriteResult::Added => out.number(2),
-                WriteResult::Counter { .. } => {
-                    let len = postcard::to_slice(written, out.0).expect("there is room").len();
-                    out.skip(len);
+                (WriteResult::Added, [kind, ..]) => {
+                    *kind = 2;
+                    1
                 }
-            }
+                (WriteResult::Counter { .. }, room) => pack_counter(written, room),
+            };
         }
-        out.number(self.events.len() as u64);
+        at += varint::put(self.events.len() as u64, room_at(out, at));
         for (_, EventOffset { partition, offset }) in &self.events {
-            out.number(partition.0.into());
-            out.number(offset.0);
+            at += varint::put(partition.0.into(), room_at(out, at));
+            at += varint::put(offset.0, room_at(out, at));
         }
-        let left = out.0.len();
-        &self.packed[..self.packed.len() - left]
+        &out[..at]
+    }
+
+    /// Begins the packed outcome, and returns its length so far.
+    #[cold]
+    fn pack_reads(&mut self) -> usize {
+        self.packed.clear();
+        crate::encode(&(0u8, values(&self.reads)), &mut self.packed);
+        self.packed.len()
+    }
+
+    #[cold]
+    fn make_room(&mut self, bytes: usize) {
+        self.packed.resize(bytes, 0);
     }
 
     /// Takes all that it has, for a batch whose receipt is not complete yet.
@@ -135,6 +145,16 @@ impl ReceiptParts {
 }
 
 #[inline(always)]
+fn room_at<const BYTES: usize>(out: &mut [u8], at: usize) -> &mut [u8; BYTES] {
+    out[at..].first_chunk_mut().expect("there is room")
+}
+
+#[cold]
+fn pack_counter(written: &WriteResult, room: &mut [u8; RESULT_BYTES_MAX]) -> usize {
+    postcard::to_slice(written, room).expect("there is room").len()
+}
+
+#[inline(always)]
 fn sort<T>(results: &mut [(u32, T)]) {
     match results {
         [] | [_] => {}
@@ -146,11 +166,7 @@ fn sort<T>(results: &mut [(u32, T)]) {
 
 #[inline(always)]
 fn values<T: Clone>(results: &[(u32, T)]) -> Vec<T> {
-    let mut values = Vec::with_capacity(results.len());
-    for (_, value) in results {
-        values.push(value.clone());
-    }
-    values
+    results.iter().map(|(_, value)| value.clone()).collect()
 }
 
 #[cfg(test)]

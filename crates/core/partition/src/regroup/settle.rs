@@ -35,7 +35,10 @@ impl RaftGroupState {
                 }
             }
         }
-        kept.tables.extend(self.tables.remove_entry(&TransactionTable::Staged.id()));
+        let staged = TransactionTable::Staged.id();
+        if let Some(rows) = self.tables.remove(&staged) {
+            kept.tables.insert(staged, rows);
+        }
         (self.tables, self.request_ids) = (kept.tables, kept.request_ids);
         InFlight { state: self, entries: Vec::new() }
     }

@@ -10,6 +10,7 @@
 //! hash table to resize, and nearly every lookup is in the newest bucket, which is in the CPU's
 //! cache.
 
+mod buckets;
 mod saving;
 
 use std::collections::BTreeSet;
@@ -17,18 +18,18 @@ use std::hash::{Hash, Hasher};
 use std::mem::take;
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{AbortReason, FinalOutcome, FoundState, GeneratedId, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::buckets::Buckets;
 use self::saving::SegmentContents;
 pub(crate) use self::saving::{OutcomeRun, RequestIdDelta};
 use crate::first_sends::FirstSends;
-use crate::hash_index::HashIndex;
+use crate::hash_index::{HashIndex, KeyHash};
 use crate::prefetch::prefetch_bytes;
-use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
+use crate::{IdLifetime, RequestIdPart, TimeBounds};
 
 const BUCKET_MILLIS: u64 = 250;
 /// Enough for the outcome of a batch of a few parts.
@@ -53,7 +54,7 @@ pub(crate) struct RequestIds {
     window: Duration,
     /// The same in milliseconds, which spares each lookup a division.
     window_ms: u64,
-    buckets: Unordered<HashMap<BucketKey, TimeBucket>>,
+    buckets: Buckets,
     /// The keys of all buckets, in order.
     keys: BTreeSet<BucketKey>,
     /// The place of each chosen ID, which has no creation time to find it by.
@@ -150,7 +151,7 @@ impl StoredOutcome {
 impl TimeBucket {
     #[inline(always)]
     fn find(&self, digest: &Digest) -> Option<&StoredOutcome> {
-        let outcome = |at| Some(&self.outcomes[at as usize]).filter(|it| it.digest == *digest);
+        let outcome = move |at| Some(&self.outcomes[at as usize]).filter(|it| it.digest == *digest);
         self.index.find_map(self.index.hash(u128::from_ne_bytes(*digest)), outcome)
     }
 }
@@ -169,7 +170,8 @@ impl BucketKey {
 impl Hash for RequestIds {
     /// Hashes only the logical state, and not the indexes or what is dirty.
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.buckets.sorted().for_each(|(key, it)| (key, it.until, &it.outcomes).hash(state));
+        let all = self.keys.iter().map(|key| (key, &self.buckets[key]));
+        all.for_each(|(key, it)| (key, it.until, &it.outcomes).hash(state));
         (self.given_up_over, self.first_sends).hash(state);
     }
 }
@@ -179,7 +181,7 @@ impl RequestIds {
         Self {
             window,
             window_ms: (Timestamp(0) + window).0,
-            buckets: Unordered::default(),
+            buckets: Buckets::default(),
             keys: BTreeSet::new(),
             chosen: HashIndex::default(),
             len: 0,
@@ -508,12 +510,14 @@ impl RequestIds {
                 OutcomePlace(key, at),
             );
         }
-        let (hash, mut was_there) = (index.hash(u128::from_ne_bytes(stored.digest)), false);
-        let (place, _) = index.search(hash, |other| {
-            was_there |= outcomes[other as usize].digest == stored.digest;
-            None::<()>
-        });
-        index.fill(place, hash, at);
+        let (hash, digest) = (index.hash(u128::from_ne_bytes(stored.digest)), stored.digest);
+        let was_there = match index.search(hash, Some) {
+            (place, None) => {
+                index.fill(place, hash, at);
+                false
+            }
+            _ => insert_beside_equal_hash(index, outcomes, hash, digest),
+        };
         prefetch_bytes(outcomes.as_ptr().wrapping_add(outcomes.len()).wrapping_add(2), 1);
         outcomes.push(stored);
         bucket.until = bucket.until.max(until);
@@ -545,6 +549,19 @@ impl RequestIds {
         }
         Some(bucket)
     }
+}
+
+/// Indexes the next outcome, and returns whether one has its digest already.
+#[cold]
+fn insert_beside_equal_hash(
+    index: &mut HashIndex<u32>,
+    outcomes: &[StoredOutcome],
+    hash: KeyHash,
+    digest: Digest,
+) -> bool {
+    let was_there = index.find(hash, |other| outcomes[other as usize].digest == digest).is_some();
+    index.insert(hash, outcomes.len() as u32);
+    was_there
 }
 
 /// Encodes an outcome with no spare capacity, because it is kept as long as its ID.

@@ -44,6 +44,13 @@ impl ExpiryEntry {
         self.0
     }
 
+    /// A number in the order of the expiries, which takes one comparison.
+    #[inline(always)]
+    fn order(&self) -> u128 {
+        let (Timestamp(time), Version(version)) = self.0;
+        u128::from(time) << 64 | u128::from(version)
+    }
+
     pub fn hash(&self) -> KeyHash {
         self.1
     }
@@ -53,7 +60,7 @@ impl Expiries {
     #[inline(always)]
     pub fn insert(&mut self, entry: ExpiryEntry) {
         let run = &mut self.last.1;
-        if run.len() < RUN_MAX - 1 && run.last().is_some_and(|it| it.expiry() < entry.expiry()) {
+        if run.len() < RUN_MAX - 1 && run.last().is_some_and(|it| it.order() < entry.order()) {
             run.push(entry);
         } else {
             self.insert_anywhere(entry);
@@ -68,7 +75,8 @@ impl Expiries {
             self.runs.insert(Expiry::default(), first);
             return self.insert_anywhere(entry);
         };
-        let at = run.iter().rposition(|it| it.expiry() < expiry).map_or(0, |before| before + 1);
+        let at =
+            run.iter().rposition(|it| it.order() < entry.order()).map_or(0, |before| before + 1);
         run.insert(at, entry);
         if run.len() == RUN_MAX {
             // Rows that come in order leave nearly full runs behind.

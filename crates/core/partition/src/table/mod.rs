@@ -14,6 +14,7 @@ mod saved_places;
 mod size_classes;
 mod sizes;
 mod store;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -35,6 +36,7 @@ pub(crate) use self::row_run::RowRun;
 use self::saved_places::SavedPlace;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
+pub(crate) use self::tables::Tables;
 use self::tombstones::Tombstones;
 use crate::DefragmentStep;
 use crate::checkpoint_segments::SegmentId;
@@ -113,7 +115,7 @@ impl Table {
 
     #[inline(always)]
     pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
-        self.locate(self.index.hash_bytes(key), key).1.map(|(_, row, _)| row)
+        self.locate(self.index.hash_bytes(key), key).1.map(|(_, bytes)| RowRef::unpack(bytes))
     }
 
     pub fn read(&self, key: &[u8]) -> Option<Row> {
@@ -141,7 +143,8 @@ impl Table {
 
     /// The key's row, and its share of [`Self::bytes`].
     pub fn get_with_size(&self, key: &[u8]) -> Option<(RowRef<'_>, usize)> {
-        self.locate(self.index.hash_bytes(key), key).1.map(|(_, row, size)| (row, size))
+        let (_, bytes) = self.locate(self.index.hash_bytes(key), key).1?;
+        Some((RowRef::unpack(bytes), bytes.len()))
     }
 
     /// Does up to about `steps_max` steps of building an ordered index of the keys with the prefix,
@@ -273,7 +276,7 @@ impl Table {
             let old = self.store.get(*slot_id);
             let (key, value) = (old.key.to_vec(), &old.value.to_vec());
             let row = RowRef { key: &key, version: *version, expires: Some(*expires), value };
-            (*slot_id, _) = self.store.put(Some(*slot_id), row);
+            (*slot_id, _) = self.store.put(Some(*slot_id), &row);
             if let Some(order) = &mut self.order {
                 order.insert(&key);
             }
@@ -335,15 +338,15 @@ impl Table {
         self.tombstones.iter().chain(self.store.dirty_rows().map(TableDelta::Row))
     }
 
-    /// The key's place in the index, and the slot of its row, the row and its size.
+    /// The key's place in the index, and the slot of its row with the slot's bytes.
     #[inline(always)]
-    fn locate(&self, hash: KeyHash, key: &[u8]) -> (Place, Option<(SlotId, RowRef<'_>, usize)>) {
+    fn locate(&self, hash: KeyHash, key: &[u8]) -> (Place, Option<(SlotId, &[u8])>) {
         self.index.search(
             hash,
             #[inline(always)]
-            |slot_id| {
-                let (row, size) = self.store.get_if(slot_id, key)?;
-                Some((slot_id, row, size))
+            move |slot_id| {
+                let bytes = self.store.slot(slot_id);
+                (RowRef::unpack_key(bytes) == key).then_some((slot_id, bytes))
             },
         )
     }
@@ -351,7 +354,7 @@ impl Table {
     #[inline]
     fn find(&self, key: &[u8]) -> Option<IndexEntry> {
         let hash = self.index.hash_bytes(key);
-        self.index.find(hash, |it| self.store.key(it) == key).map(|slot_id| (hash, slot_id))
+        self.locate(hash, key).1.map(|(slot_id, _)| (hash, slot_id))
     }
 
     #[cold]
@@ -376,29 +379,58 @@ impl Table {
             return self.insert_under_snapshot(row);
         }
         let hash = self.index.hash_bytes(row.key);
-        let (place, old) = self.locate(hash, row.key);
-        let (old_id, size_before) = old.map(|(slot_id, _, size)| (slot_id, size)).unzip();
-        if let Some(expiry) = old.and_then(|(_, old, _)| old.expiry()) {
-            self.expiries.remove(expiry);
-        }
-        let (slot_id, size) = self.store.put(old_id, row);
-        match old_id {
-            None => self.index.fill(place, hash, slot_id),
-            Some(old_id) if old_id != slot_id => *self.index.value_mut(place) = slot_id,
-            Some(_) => {}
-        }
-        let size = Some(size);
-        if size != size_before || row.expires.is_some() {
-            let rank = self.layout.rank_of_stored_key(row.key);
-            self.sizes.note_change(rank, size_before, size);
-            if let Some(expiry) = row.expiry() {
-                self.expiries.insert(ExpiryEntry::new(expiry, hash, rank));
+        let slot_id = match self.locate(hash, row.key) {
+            (place, None) => self.add(place, hash, &row),
+            (place, Some((old, bytes))) => {
+                let (size, expiry) = (bytes.len(), RowRef::unpack(bytes).expiry());
+                if let Some(expiry) = expiry {
+                    self.expiries.remove(expiry);
+                }
+                self.replace(place, (hash, old), size, &row)
             }
-        }
+        };
         if let Some(order) = &mut self.order {
             order.insert(row.key);
         }
         slot_id
+    }
+
+    /// Stores a row whose key has none.
+    #[inline(always)]
+    fn add(&mut self, place: Place, hash: KeyHash, row: &RowRef) -> SlotId {
+        let (slot_id, size) = self.store.put(None, row);
+        self.index.fill(place, hash, slot_id);
+        self.account(hash, row, None, size);
+        slot_id
+    }
+
+    /// Stores a row in place of one that is no longer in the index of expiries.
+    #[inline(always)]
+    fn replace(
+        &mut self,
+        place: Place,
+        (hash, old): IndexEntry,
+        size_before: usize,
+        row: &RowRef,
+    ) -> SlotId {
+        let (slot_id, size) = self.store.put(Some(old), row);
+        if slot_id != old {
+            *self.index.value_mut(place) = slot_id;
+        }
+        if size != size_before || row.expires.is_some() {
+            self.account(hash, row, Some(size_before), size);
+        }
+        slot_id
+    }
+
+    /// Adds a row that has been stored to its partition's size, and to the index of expiries.
+    #[inline(always)]
+    fn account(&mut self, hash: KeyHash, row: &RowRef, size_before: Option<usize>, size: usize) {
+        let rank = self.layout.rank_of_stored_key(row.key);
+        self.sizes.note_change(rank, size_before, Some(size));
+        if let Some(expiry) = row.expiry() {
+            self.expiries.insert(ExpiryEntry::new(expiry, hash, rank));
+        }
     }
 
     /// Leaves a tombstone for a row that is about to go, if a checkpoint has its key.
@@ -435,7 +467,7 @@ impl Table {
             old.save(row.key, self.layout, Some((row, self.store.size(slot_id))));
             old.save_slot(slot_id.number(), self.layout, Some(row.key));
         }
-        self.index.remove(hash, |it| it == slot_id).expect("it was found");
+        self.index.remove(hash, move |it| it == slot_id).expect("it was found");
         if let Some(order) = &mut self.order {
             order.remove(self.store.key(slot_id));
         }

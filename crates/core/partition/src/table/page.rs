@@ -54,6 +54,12 @@ impl SlotSize {
         })
     }
 
+    /// The size of the slot of a row with this packed length.
+    #[inline(always)]
+    pub fn for_row(self, packed_len: usize) -> usize {
+        self.0.map_or(packed_len, |it| it.get().into())
+    }
+
     /// A small number that no other size has.
     #[inline(always)]
     pub fn number(self) -> usize {
@@ -97,8 +103,12 @@ impl Page {
         self.used == self.all
     }
 
-    pub fn has_one_free_slot(&self) -> bool {
-        (self.all & !self.used).is_power_of_two()
+    /// Marks the first free slot as used. The caller must write a row to it.
+    #[inline(always)]
+    pub fn take_free_slot(&mut self) -> usize {
+        let slot = self.used.trailing_ones() as usize;
+        self.used |= self.used.wrapping_add(1);
+        slot
     }
 
     /// The slot's bytes: the row and its padding.
@@ -141,10 +151,8 @@ impl Page {
         Row { value, version, expires }
     }
 
-    /// Returns the size of the slot.
     #[inline(always)]
-    pub fn write(&mut self, slot: usize, row: &SizedRow) -> usize {
-        self.used |= 1 << slot;
+    pub fn write(&mut self, slot: usize, row: &SizedRow) {
         let into = match &mut self.slots {
             Slots::Small { slot_bytes, bytes } => {
                 let size = usize::from(*slot_bytes);
@@ -157,16 +165,14 @@ impl Page {
             Slots::Large(rows) => return write_large(rows, slot, *row),
         };
         row.pack(into);
-        into.len()
     }
 
     /// Moves a row here from another page with the same slot size, with its dirty and saved bits.
     pub fn move_from(&mut self, slot: usize, other: &Self, from: usize) {
         match (&mut self.slots, &other.slots) {
             (Slots::Large(ours), Slots::Large(rows)) => *grown_to(ours, slot) = rows[from].clone(),
-            _ => _ = self.write(slot, &RowRef::unpack(other.slot(from)).sized()),
+            _ => self.write(slot, &RowRef::unpack(other.slot(from)).sized()),
         }
-        self.used |= 1 << slot;
         self.dirty |= (other.dirty >> from & 1) << slot;
         self.saved |= (other.saved >> from & 1) << slot;
     }
@@ -197,6 +203,7 @@ impl Page {
     }
 }
 
+#[cold]
 #[inline(never)]
 fn add_slots(bytes: &mut Vec<u8>, slot_bytes: u16, slot: usize) {
     let size = usize::from(slot_bytes);
@@ -208,12 +215,12 @@ fn add_slots(bytes: &mut Vec<u8>, slot_bytes: u16, slot: usize) {
     bytes.resize(bytes.len() + ahead.max(1) * size, 0);
 }
 
+#[cold]
 #[inline(never)]
-fn write_large(rows: &mut Vec<Bytes>, slot: usize, row: SizedRow) -> usize {
+fn write_large(rows: &mut Vec<Bytes>, slot: usize, row: SizedRow) {
     let mut packed = vec![0; row.len()];
     row.pack(&mut packed);
     *grown_to(rows, slot) = packed.into();
-    row.len()
 }
 
 fn grown_to(rows: &mut Vec<Bytes>, slot: usize) -> &mut Bytes {

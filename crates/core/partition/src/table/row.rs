@@ -53,12 +53,6 @@ impl<'a> RowRef<'a> {
         Self { key, version: Version(read_number(slot, HEAD_BYTES, version_bytes)), expires, value }
     }
 
-    /// The same, if the row has this key.
-    #[inline(always)]
-    pub(super) fn unpack_if(slot: &'a [u8], wanted: &[u8]) -> Option<Self> {
-        if Self::unpack_key(slot) == wanted { Some(Self::unpack(slot)) } else { None }
-    }
-
     #[inline(always)]
     pub(super) fn unpack_key(slot: &'a [u8]) -> &'a [u8] {
         let start = HEAD_BYTES + size_at(slot, 0) + size_at(slot, 4);
@@ -153,7 +147,7 @@ mod tests {
             let row = RowRef { key, version: Version(version), expires, value }.sized();
             let mut page = Page::new(SlotSize::of(row.len()), true);
             // A row must not spill into the next.
-            [0, 1, 0].into_iter().for_each(|slot| _ = page.write(slot, &row));
+            [0, 1, 0].into_iter().for_each(|slot| page.write(slot, &row));
             for read in [0, 1].map(|slot| RowRef::unpack(page.slot(slot))) {
                 prop_assert_eq!((read.key, read.value), (&key[..], &value[..]));
                 prop_assert_eq!((read.version.0, read.expires), (version, expires));

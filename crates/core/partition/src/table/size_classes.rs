@@ -92,16 +92,26 @@ impl SizeClass {
         self.free_slots -= self.page_slots;
     }
 
-    /// Takes the first free slot, and returns its page and its number there.
+    /// Takes the first free slot, and prefetches the next. Returns its page and its number there.
     #[inline(always)]
-    pub fn take_free_slot(&mut self, pages: &Slab<Page>) -> (usize, usize) {
+    pub fn take_free_slot(&mut self, pages: &mut Slab<Page>) -> (usize, usize) {
         let number = self.partial_pages[0] as usize;
-        let page = &pages[number];
-        let used = page.used;
-        if page.has_one_free_slot() {
-            self.partial_pages.pop_front();
+        let page = &mut pages[number];
+        let slot = page.take_free_slot();
+        if page.is_full() {
+            self.leave_first_page(pages);
+        } else {
+            page.prefetch_free_slot();
         }
         self.free_slots -= 1;
-        (number, used.trailing_ones() as usize)
+        (number, slot)
+    }
+
+    #[inline(never)]
+    fn leave_first_page(&mut self, pages: &Slab<Page>) {
+        self.partial_pages.pop_front();
+        if let Some(&next) = self.partial_pages.front() {
+            pages[next as usize].prefetch_free_slot();
+        }
     }
 }

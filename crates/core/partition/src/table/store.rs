@@ -61,18 +61,16 @@ impl RowStore {
         self.dirty
     }
 
-    /// The row and its size, if it has this key.
+    /// The slot's bytes: the row and its padding.
     #[inline(always)]
-    pub fn get_if(&self, slot_id: SlotId, key: &[u8]) -> Option<(RowRef<'_>, usize)> {
+    pub fn slot(&self, slot_id: SlotId) -> &[u8] {
         let (page, slot) = slot_id.split();
-        let bytes = self.pages[page].slot(slot);
-        Some((RowRef::unpack_if(bytes, key)?, bytes.len()))
+        self.pages[page].slot(slot)
     }
 
     #[inline]
     pub fn get(&self, slot_id: SlotId) -> RowRef<'_> {
-        let (page, slot) = slot_id.split();
-        RowRef::unpack(self.pages[page].slot(slot))
+        RowRef::unpack(self.slot(slot_id))
     }
 
     #[inline]
@@ -89,14 +87,12 @@ impl RowStore {
     /// Prefetches only the start of the row.
     #[inline]
     pub fn prefetch_key(&self, slot_id: SlotId) {
-        let (page, slot) = slot_id.split();
-        crate::prefetch::prefetch_bytes(self.pages[page].slot(slot).as_ptr(), 48);
+        crate::prefetch::prefetch_bytes(self.slot(slot_id).as_ptr(), 48);
     }
 
     #[inline(always)]
     pub fn key(&self, slot_id: SlotId) -> &[u8] {
-        let (page, slot) = slot_id.split();
-        RowRef::unpack_key(self.pages[page].slot(slot))
+        RowRef::unpack_key(self.slot(slot_id))
     }
 
     pub fn read(&self, slot_id: SlotId) -> Row {
@@ -107,8 +103,7 @@ impl RowStore {
     /// The size of the row's slot. These add up to [`Self::bytes`].
     #[inline]
     pub fn size(&self, slot_id: SlotId) -> usize {
-        let (page, slot) = slot_id.split();
-        self.pages[page].slot(slot).len()
+        self.slot(slot_id).len()
     }
 
     /// The keys of the rows on the page with this number, if there is one.
@@ -133,50 +128,49 @@ impl RowStore {
     /// Writes the row, in place of an `old` one with the same key. It moves if its size class changes.
     /// Returns its slot and its size.
     #[inline(always)]
-    pub fn put(&mut self, old: Option<SlotId>, row: RowRef) -> (SlotId, usize) {
+    pub fn put(&mut self, old: Option<SlotId>, row: &RowRef) -> (SlotId, usize) {
         let row = &row.sized();
         let slot_size = SlotSize::of(row.len());
-        let (number, slot) = match old.map(SlotId::split) {
+        let slot_id = match old.map(SlotId::split) {
             Some((page, slot)) if self.pages[page].slot_size() == slot_size => {
                 self.bytes -= self.pages[page].slot(slot).len();
-                (page, slot)
+                SlotId::new(page, slot)
             }
             Some((page, slot)) => self.relocate(SlotId::new(page, slot), slot_size),
             None => self.take_slot(slot_size),
         };
-        let page = &mut self.pages[number];
+        let (page, slot) = slot_id.split();
+        let (page, size) = (&mut self.pages[page], slot_size.for_row(row.len()));
         self.dirty = self.dirty.wrapping_add((!page.dirty >> slot & 1) as usize);
         page.dirty |= 1 << slot;
-        let size = page.write(slot, row);
-        self.bytes += size;
-        (SlotId::new(number, slot), size)
+        self.bytes = self.bytes.wrapping_add(size);
+        page.write(slot, row);
+        (slot_id, size)
     }
 
     #[inline(always)]
-    fn take_slot(&mut self, slot_size: SlotSize) -> (usize, usize) {
+    fn take_slot(&mut self, slot_size: SlotSize) -> SlotId {
         let class = self.classes.get_or_add(slot_size);
         if class.free_slots == 0 {
             class.add_page(slot_size, &mut self.pages);
         }
-        class.rows += 1;
-        let (page, slot) = class.take_free_slot(&self.pages);
-        if let Some(&next) = class.partial_pages.front() {
-            self.pages[next as usize].prefetch_free_slot();
-        }
-        (page, slot)
+        class.rows = class.rows.wrapping_add(1);
+        let (page, slot) = class.take_free_slot(&mut self.pages);
+        SlotId::new(page, slot)
     }
 
     /// Frees a row's slot, and takes another for it.
     #[inline(never)]
-    fn relocate(&mut self, old: SlotId, slot_size: SlotSize) -> (usize, usize) {
+    fn relocate(&mut self, old: SlotId, slot_size: SlotSize) -> SlotId {
         let place = self.place(old);
         self.remove(old);
-        let (page, slot) = self.take_slot(slot_size);
+        let new = self.take_slot(slot_size);
+        let (page, slot) = new.split();
         if let Some(place) = place {
             self.pages[page].saved |= 1 << slot;
             self.places.set(page, slot, place);
         }
-        (page, slot)
+        new
     }
 
     /// Frees the slot, and returns its size. No other row moves until [`Self::compact`].
@@ -221,7 +215,7 @@ impl RowStore {
                 let old = self.pages.remove(number);
                 class.free_slots -= class.page_slots - old.used.count_ones() as usize;
                 for from in set_bits(old.used) {
-                    let (page, slot) = class.take_free_slot(&self.pages);
+                    let (page, slot) = class.take_free_slot(&mut self.pages);
                     self.pages[page].move_from(slot, &old, from);
                     self.places.set(page, slot, self.places.get(number, from));
                     let key = RowRef::unpack_key(old.slot(from));
