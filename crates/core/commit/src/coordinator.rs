@@ -75,7 +75,7 @@ struct RaftGroupShare {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Submission<C> {
     pub caller: C,
-    pub plan: BatchPlan,
+    pub plan: Box<BatchPlan>,
     pub arrived: Timestamp,
     pub deadline: Instant,
 }

@@ -50,7 +50,7 @@ const DOUBT_BACKOFF: Duration = Duration::from_millis(100);
 /// A batch that its coordinator has started, and not yet answered.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct InflightBatch<C> {
-    pub plan: BatchPlan,
+    pub plan: Box<BatchPlan>,
     /// The callers that wait for it, with their deadlines. A retry of a batch in flight joins it
     /// here.
     pub callers: SmallVec<[(C, Instant); 1]>,
@@ -134,7 +134,7 @@ pub(crate) enum NextStep {
 
 impl<C> InflightBatch<C> {
     #[inline(always)]
-    pub fn new(plan: BatchPlan, priority: Priority, caller: C, deadline: Instant) -> Self {
+    pub fn new(plan: Box<BatchPlan>, priority: Priority, caller: C, deadline: Instant) -> Self {
         Self {
             plan,
             callers: SmallVec::from_buf([(caller, deadline)]),

@@ -53,11 +53,12 @@ impl<C> TxnLeader<C> {
     pub fn submit(
         &mut self,
         caller: C,
-        plan: BatchPlan,
+        plan: impl Into<Box<BatchPlan>>,
         arrived: Timestamp,
         deadline: Instant,
         cx: &mut TxnContext<C>,
     ) {
+        let plan = plan.into();
         self.coordinator.submit(Submission { caller, plan, arrived, deadline }, cx);
     }
 
@@ -166,6 +167,7 @@ impl<C> TxnLeader<C> {
         }
     }
 
+    #[cold]
     #[inline(never)]
     fn receive_other(
         &mut self,

@@ -17,6 +17,7 @@ mod event_sizes;
 mod events_change;
 pub mod forgetting;
 pub mod group;
+pub mod hint;
 mod ids;
 mod key_placement;
 mod layout;

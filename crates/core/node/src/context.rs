@@ -390,6 +390,7 @@ impl Context<'_> {
     }
 
     /// Hands an input to the shard to which its group has migrated.
+    #[cold]
     pub fn forward(&mut self, to: WorkerId, input: Input) {
         self.effects.push(Effect::Forward { to, input: input.into() });
     }
@@ -402,6 +403,7 @@ impl Context<'_> {
     }
 
     /// Tells the caller that its request was not attempted.
+    #[cold]
     pub fn refuse(&mut self, caller: Caller, refusal: NotAttempted) {
         self.reply(caller, Response::NotAttempted(refusal));
     }

@@ -47,7 +47,7 @@ pub enum JobKind {
 /// The request inside a [`Job`].
 #[derive(Debug)]
 pub(crate) enum JobBody {
-    Batch(BatchPlan),
+    Batch(Box<BatchPlan>),
     Read(ReadQuery),
     /// A get that its client will confirm.
     UnconfirmedRead(ReadQuery),
@@ -81,7 +81,7 @@ impl JobBody {
     fn of_transaction(catalog: &Catalog, step: &TransactionRequest) -> Result<Self, Invalid> {
         Ok(Self::Read(match step {
             TransactionRequest::Batch(batch) => {
-                return BatchPlan::of_transaction(catalog, batch).map(Self::Batch);
+                return BatchPlan::of_transaction(catalog, batch).map(|it| Self::Batch(it.into()));
             }
             TransactionRequest::Get(key) => {
                 key.check()?;
@@ -126,7 +126,7 @@ impl Job {
         let (partition, body) = match request {
             Request::Batch(batch) => {
                 ForgetOrder::of(request)?;
-                let plan = BatchPlan::new(catalog, batch)?;
+                let plan = Box::new(BatchPlan::new(catalog, batch)?);
                 (plan.home_partition(), JobBody::Batch(plan))
             }
             Request::Get(key) => {
@@ -145,7 +145,7 @@ impl Job {
                 (catalog.route(request)?, JobBody::Read(query))
             }
             Request::Cancel(id) => {
-                let plan = BatchPlan::cancel(catalog, id)?;
+                let plan = Box::new(BatchPlan::cancel(catalog, id)?);
                 (plan.home_partition(), JobBody::Batch(plan))
             }
             Request::Scan(scan) => {
@@ -176,7 +176,7 @@ impl Job {
         let absent = NotAttempted::Unavailable { partition };
         let sent_to = map.catalog.partition_of_id(given)?;
         let plan = BatchPlan::unresolved(&map.catalog, batch, id, sent_to, absent)?;
-        Ok(Self::for_partition(map.layout(), plan.home_partition(), JobBody::Batch(plan)))
+        Ok(Self::for_partition(map.layout(), plan.home_partition(), JobBody::Batch(plan.into())))
     }
 
     /// Has the leader of `partition` coordinate a batch in place of its home's, if the batch suits
@@ -198,7 +198,7 @@ impl Job {
         partition: PartitionId,
         batch: &Batch,
     ) -> Self {
-        let body = JobBody::Batch(BatchPlan::of_groups(group, partition, batch));
+        let body = JobBody::Batch(BatchPlan::of_groups(group, partition, batch).into());
         Self { group: group.into(), partition, body, is_from_coordinator: true, is_bulk: false }
     }
 

@@ -68,6 +68,7 @@ impl Outbox {
     }
 
     /// Begins the node's next run, and returns its place.
+    #[cold]
     pub fn open(&mut self, to: NodeId, effects: &mut Vec<Effect>) -> usize {
         self.close(to, effects);
         let bytes = Vec::with_capacity(self.capacity.next_power_of_two());

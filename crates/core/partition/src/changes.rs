@@ -10,6 +10,7 @@
 
 use bytes::Bytes;
 use kore_model::changes::{Change, ChangeKind, EXPIRED_VALUE_BYTES};
+use kore_model::hint::unlikely;
 use kore_model::{EventLogId, StreamId, TableId, Version, unqualify};
 
 use crate::output::Outputs;
@@ -27,7 +28,7 @@ impl PendingChanges {
 
     #[inline(always)]
     pub fn put(&mut self, table: TableId, row: &RowRef) {
-        if table.change_stream().is_some() {
+        if unlikely(table.change_stream().is_some()) {
             self.note_put(table, row);
         }
     }

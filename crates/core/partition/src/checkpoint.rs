@@ -277,7 +277,7 @@ impl RaftGroupState {
     /// Raft group's own checkpoints go on as if this had not been called.
     pub fn unsaved_blocks(&self) -> Vec<Vec<u8>> {
         let mut slice = CheckpointSlice::default();
-        for (&id, table) in self.tables.iter() {
+        for (&id, table) in &self.tables {
             table.unsaved().for_each(|change| _ = slice.push(&Item::of_table(id, change)));
         }
         self.request_ids.unsaved().for_each(|change| _ = slice.push(&Item::RequestId(change)));
@@ -471,9 +471,8 @@ impl CheckpointLoader {
     fn load_end(&mut self, end: CheckpointEnd) {
         let state = &mut self.state;
         let mut tables = take(&mut state.tables);
-        for id in end.tables {
-            state.tables.insert(id, tables.remove(&id).unwrap_or_else(|| Table::new(state.layout)));
-        }
+        let rows = |id| (id, tables.remove(&id).unwrap_or_else(|| Table::new(state.layout)));
+        state.tables = end.tables.into_iter().map(rows).collect();
         state.former_history = take(&mut self.former_history);
         (state.index, state.term) = (end.index, end.term);
         (state.time_bounds, state.position) = (end.time_bounds, end.position);

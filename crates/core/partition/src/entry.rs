@@ -3,6 +3,7 @@
 use std::mem::take;
 
 use bytes::Bytes;
+use kore_model::hint::{cold_path, unlikely};
 use kore_model::{Term, Timestamp};
 
 use crate::intent_ring::IntentId;
@@ -254,6 +255,7 @@ impl RaftGroupState {
         let votes = match decide.is_plain() {
             true => Ok(&PartResults::NONE),
             false => {
+                cold_path();
                 tail = decide.votes()?;
                 tail.as_ref()
             }
@@ -285,6 +287,7 @@ impl RaftGroupState {
         let decision = match resolve.is_plain() {
             true => &Decision::Commit(None),
             false => {
+                cold_path();
                 tail = resolve.decision()?;
                 &tail
             }
@@ -311,7 +314,7 @@ impl RaftGroupState {
         show_result: impl FnOnce(&Self, &mut dyn Observe),
     ) {
         let has_sequels = !self.wake_candidates.is_empty() || !self.changes.is_empty();
-        if has_sequels {
+        if unlikely(has_sequels) {
             self.take_sequels(&mut observer.sequels);
         }
         if !observer.outputs.is_empty() {
@@ -320,7 +323,7 @@ impl RaftGroupState {
         if observer.role == ApplyRole::Leader {
             show_result(self, observer.observe);
         }
-        if has_sequels {
+        if unlikely(has_sequels) {
             observer.outputs.append(&mut observer.sequels);
             observer.show_outputs(self);
         }
@@ -334,6 +337,7 @@ impl RaftGroupState {
     }
 
     /// The command is in postcard.
+    #[cold]
     #[inline(never)]
     fn apply_general<'a>(
         &mut self,

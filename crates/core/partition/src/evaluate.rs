@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use derive_more::From;
 use kore_model::forgetting::{FORGETTING_ID, ForgetOrder};
+use kore_model::hint::{cold_path, unlikely};
 use kore_model::producer_offsets;
 use kore_model::start_offsets::START_OFFSETS_ID;
 use kore_model::{
@@ -54,7 +55,7 @@ impl RaftGroupState {
         if let Some(&id) = id {
             self.check_id(id)?;
         }
-        if !self.dropped.is_empty() && self.meets_drop(sub_batch) {
+        if unlikely(!self.dropped.is_empty()) && self.meets_drop(sub_batch) {
             rare!("a batch met a dropped table or stream");
             return Err(AbortReason::Dropped.into());
         }
@@ -63,6 +64,7 @@ impl RaftGroupState {
         {
             return Ok(results);
         }
+        cold_path();
         self.evaluate_ops(sub_batch, precheck)
     }
 
@@ -218,7 +220,10 @@ impl RaftGroupState {
                     Some((value, ttl_ms)) if !op.key().table.is_internal() => {
                         self.put(op.key(), value, version, ttl_ms, ttl_start)
                     }
-                    _ => has_producer |= self.apply_write(op, version, ttl_start, out),
+                    _ => {
+                        cold_path();
+                        has_producer |= self.apply_write(op, version, ttl_start, out)
+                    }
                 }
                 continue;
             } else if op.is(Kinds::EVENT) {

@@ -67,7 +67,7 @@ impl RaftGroupState {
     pub(crate) fn expire_unlocked(&mut self) {
         let (now, mut limit) = (self.time_bounds.earliest, EXPIRED_MAX);
         self.request_ids.expire(now, limit);
-        for (&table, rows) in self.tables.iter_mut() {
+        for (&table, rows) in &mut self.tables {
             let is_free = |bytes: &[u8], _| self.intents.is_free(KeyRef { table, bytes });
             let observe = self.changes.observer_of_expiries(table);
             limit -= rows.expire(now, &self.delays, limit, is_free, observe);

@@ -13,6 +13,7 @@
 //! A flag says whether each bracketed field is there. Numbers are little-endian, and a tail is postcard after its
 //! length. Every other command is postcard too, and so begins with a byte below these tags. See `journal/flat-commands.md`.
 
+use kore_model::hint::unlikely;
 use kore_model::{AbortReason, RaftGroupId, Term, Timestamp};
 use serde::Serialize;
 use zerocopy::little_endian::{U16, U32, U64};
@@ -224,7 +225,7 @@ impl DecideCommand<'_> {
         write_opening(DECIDE, flag(HAS_TAIL, has_tail), attempt, priority, sub_batch, out);
         put(U16::new(voters.len().try_into().expect("home is no voter")), out);
         out.extend_from_slice(voters.as_bytes());
-        if has_tail {
+        if unlikely(has_tail) {
             write_tail(&votes, out);
         }
     }
@@ -261,7 +262,7 @@ impl ResolveCommand<'_> {
         if let Some(position) = position {
             put(U32::new(position.0 as u32), out);
         }
-        if high > 0 {
+        if unlikely(high > 0) {
             put(U32::new(high), out);
         }
         if let Some(CommitTime(time)) = committed {
@@ -394,7 +395,7 @@ impl<'a> Fields<'a> {
         if fields.has(HAS_SESSION) {
             fields.attempt.session = SessionId(fields.take::<U32>()?.get());
         }
-        if fields.has(IS_WIDE) {
+        if unlikely(fields.has(IS_WIDE)) {
             let Wide { term, high_sequence } = fields.take()?;
             fields.attempt.term = Term(term.get());
             fields.attempt.sequence = join(head.sequence, *high_sequence);
@@ -443,10 +444,10 @@ impl<'a> Fields<'a> {
     fn opening(&mut self) -> Option<(Priority, &'a [u8])> {
         let Opening { arrived, sub_batch_len } = self.take()?;
         let (mut first, mut len) = (self.attempt, u32::from(sub_batch_len.get()));
-        if self.has(IS_LONG) {
+        if unlikely(self.has(IS_LONG)) {
             len |= u32::from(self.take::<U16>()?.get()) << 16;
         }
-        if self.has(HAS_FIRST_ATTEMPT) {
+        if unlikely(self.has(HAS_FIRST_ATTEMPT)) {
             first = self.take::<PackedAttempt>()?.get();
         }
         Some((Priority { arrived: arrived.get(), first }, self.bytes(len.into())?))
@@ -491,7 +492,7 @@ fn write_head(tag: u8, flags: u8, attempt: Attempt, out: &mut Vec<u8>) {
     if attempt.is_remote() {
         put(U32::new(session.0), out);
     }
-    if is_wide {
+    if unlikely(is_wide) {
         put(Wide { term: term.into(), high_sequence: high_half(sequence).into() }, out);
     }
 }
@@ -514,10 +515,10 @@ fn write_opening(
         out,
     );
     put(Opening { arrived: Time::new(arrived), sub_batch_len: U16::new(len as u16) }, out);
-    if is_long {
+    if unlikely(is_long) {
         put(U16::new((len >> 16) as u16), out);
     }
-    if first != attempt {
+    if unlikely(first != attempt) {
         put(PackedAttempt::new(first), out);
     }
     out.extend_from_slice(sub_batch);

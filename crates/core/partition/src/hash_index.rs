@@ -13,6 +13,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::ptr::NonNull;
 
 use hashbrown::DefaultHashBuilder;
+use kore_model::hint::cold_path;
 
 use crate::prefetch::prefetch_bytes;
 
@@ -133,6 +134,7 @@ impl<T: Copy> HashIndex<T> {
         let mut hasher = self.hasher.build_hasher();
         let (Some(first), Some(last), ..=48) = (key.first_chunk(), key.last_chunk(), key.len())
         else {
+            cold_path();
             return self.hash_other_bytes(key);
         };
         hasher.write_u128(u128::from_ne_bytes(*first) ^ key.len() as u128);
@@ -291,6 +293,13 @@ impl<T: Copy> ProbeTable<T> {
         }
     }
 
+    /// The free slot that a key would take, unless some key has its hash.
+    #[inline(always)]
+    pub fn vacancy(&self, hash: KeyHash) -> Option<usize> {
+        let (slot, value) = self.next_with(hash, self.home(hash));
+        value.is_none().then_some(slot)
+    }
+
     /// Two keys seldom share a hash. With this loop out of the way, a search keeps little across its `check`.
     #[cold]
     #[inline(never)]
@@ -342,9 +351,10 @@ impl<T: Copy> ProbeTable<T> {
     /// Fills the free slot at which a search has ended.
     #[inline(always)]
     pub fn fill(&mut self, slot: usize, hash: KeyHash, value: T) {
+        let is_last = slot.wrapping_add(1) == self.slots.len();
         self.slots[slot] = Some((hash, value));
         self.len = self.len.wrapping_add(1);
-        if slot + 1 == self.slots.len() || self.is_crowded() {
+        if is_last || self.is_crowded() {
             self.grow();
         }
     }

@@ -8,6 +8,7 @@
 use std::mem::take;
 
 use kore_model::AbortReason;
+use kore_model::hint::{cold_path, unlikely};
 
 use crate::evaluate::EvalError;
 use crate::intent::{IntentState, WaitDie};
@@ -80,8 +81,7 @@ impl RaftGroupState {
         }
 
         let is_applied = self.apply_sub_batch(sub_batch, &own, None, out);
-        let (results, mut participants) = (&mut self.spares.results, Participants::new());
-        let (mut has_events, mut has_id) = (false, false);
+        let (results, mut has_events, mut has_id) = (&mut self.spares.results, false, false);
         for voter in decide.voters {
             let participant = voter.participant();
             for (number, written) in voter.writes().iter(participant.position) {
@@ -89,22 +89,21 @@ impl RaftGroupState {
             }
             has_events |= participant.has_events;
             has_id |= participant.has_id;
-            participants.push(participant);
         }
         results.add(away);
         results.add(&own);
-        if !is_applied || has_events {
+        if unlikely(!is_applied || has_events) {
             let unapplied = (!is_applied).then_some(own);
-            return ends(self.await_offsets(decide, reserved, sub_batch, unapplied, participants));
+            return ends(self.await_offsets(decide, reserved, sub_batch, unapplied));
         }
         own.discard();
         results.sort();
-        if !participants.is_empty() {
+        if !decide.voters.is_empty() {
             let phase = Phase::Resolving(
                 has_id.then(|| Ok(PackedReceipt::of_outcome(results.pack())).into()),
             );
-            let record = TxnRecord { participants, phase, committed: Some(self.commit_time()) };
-            self.insert_record(attempt, record);
+            let (committed, participants) = (Some(self.commit_time()), participants_of(decide));
+            self.insert_record(attempt, TxnRecord { participants, phase, committed });
         }
         self.release_any(reserved);
         if let Some(id) = &id {
@@ -117,6 +116,7 @@ impl RaftGroupState {
     #[inline(always)]
     fn release_any(&mut self, intent: Option<IntentId>) {
         if let Some(id) = intent {
+            cold_path();
             self.release(id);
         }
     }
@@ -169,7 +169,7 @@ impl RaftGroupState {
         if let Some(id) = &sub_batch.id() {
             self.remember(id, &outcome);
         }
-        let participants = decide.voters.iter().map(Voter::participant).collect();
+        let participants = participants_of(decide);
         let record = TxnRecord::resolving(participants, &outcome, Some(self.commit_time()));
         if !record.participants.is_empty() {
             self.insert_record(decide.attempt, record);
@@ -186,7 +186,6 @@ impl RaftGroupState {
         reserved: Option<IntentId>,
         sub_batch: &SubBatchRef,
         unapplied: Option<PartResults>,
-        participants: Participants,
     ) -> DecideResult {
         let id = match reserved {
             // Take a new position, because a late abort could still name the reservation's.
@@ -205,6 +204,7 @@ impl RaftGroupState {
             self.hold_write_locks(id, sub_batch, PartResults::default());
         }
         let phase = Phase::AwaitingOffsets(self.spares.results.take().into());
+        let participants = participants_of(decide);
         let record = TxnRecord { participants, phase, committed: Some(self.commit_time()) };
         self.insert_record(decide.attempt, record);
         DecideResult::AwaitingOffsets
@@ -250,6 +250,15 @@ impl RaftGroupState {
         // The gate at home's leader admits only one for each attempt (rule 13).
         let is_new = self.records.insert(attempt, record);
         assert!(is_new || attempt.is_remote(), "{attempt} is decided once");
+    }
+}
+
+#[inline(always)]
+fn participants_of(decide: &DecideCommand) -> Participants {
+    match decide.voters {
+        [only] => Participants::from_buf_and_len([only.participant(); 2], 1),
+        [first, second] => Participants::from_buf([first.participant(), second.participant()]),
+        voters => voters.iter().map(Voter::participant).collect(),
     }
 }
 

@@ -68,6 +68,12 @@ impl Intent {
         resolve.position.is_none_or(|position| position == self.position)
     }
 
+    /// Whether it is named by the Resolve, has voted for the batch, and is not yet applied.
+    #[inline(always)]
+    pub fn has_voted_for(&self, resolve: &ResolveCommand) -> bool {
+        self.is_named_by(resolve) && matches!(self.state, IntentState::Voted(Vote::Yes { .. }))
+    }
+
     /// Its vote, if it has cast one and is not yet applied.
     #[inline(always)]
     pub fn pending_vote(&self) -> Option<&Vote> {
@@ -87,7 +93,7 @@ impl IntentState {
 
 impl RaftGroupState {
     /// `own` is the attempt's intent, if it has one.
-    #[inline(always)]
+    #[inline(never)]
     pub(crate) fn wait_die(
         &self,
         own: Option<IntentId>,
@@ -105,6 +111,7 @@ impl RaftGroupState {
         WaitDie::Proceed
     }
 
+    #[cold]
     #[inline(never)]
     fn settle_conflicts(
         &self,
@@ -181,7 +188,7 @@ impl RaftGroupState {
     }
 
     /// Puts a new intent at the back of the queue of each lock that it needs.
-    #[inline(always)]
+    #[inline(never)]
     pub(crate) fn lock_all(&mut self, id: IntentId, sub_batch: &SubBatchRef) {
         if let Some(lock) = sub_batch.id_lock() {
             self.intents.lock(id, lock);
@@ -224,8 +231,14 @@ impl RaftGroupState {
     #[inline(never)]
     pub(crate) fn release(&mut self, id: IntentId) -> Intent {
         let intent = self.intents.take(id);
-        self.unlock(id, intent.sub_batch.open().locks());
+        self.unlock_all(id, &intent.sub_batch.open());
         intent
+    }
+
+    #[inline(never)]
+    pub(crate) fn unlock_all(&mut self, id: IntentId, sub_batch: &SubBatchRef) {
+        self.unlock(id, sub_batch.id_lock());
+        self.unlock(id, sub_batch.stored_locks());
     }
 
     /// Releases the locks, and notes the queued intents that may now be able to proceed.

@@ -8,9 +8,11 @@
 use std::hash::{Hash, Hasher};
 use std::ops::Index;
 
+use kore_model::hint::cold_path;
+
 use crate::hash_index::ProbeAddress;
 use crate::intent::{Intent, IntentState};
-use crate::locks::{Lock, LockMode, LockTarget, Locks};
+use crate::locks::{Lock, LockMode, LockTarget, Locks, Vacancy};
 use crate::prefetch::Footprint;
 use crate::slab::Slab;
 use crate::{ApplyPosition, Attempt, KeyRef, Vote};
@@ -89,16 +91,10 @@ impl Intents {
         )
     }
 
-    /// The same, with no search if it is in the `likely` slot.
+    /// The attempt's intent, if it is in this slot.
     #[inline(always)]
-    pub fn find_near(&self, likely: Option<IntentId>, attempt: &Attempt) -> Option<IntentId> {
-        let has_it = |id: &IntentId| self.slots.get(id.slot()).is_some_and(|it| it.0 == *attempt);
-        likely.filter(has_it).or_else(|| self.find_elsewhere(attempt))
-    }
-
-    #[inline(never)]
-    fn find_elsewhere(&self, attempt: &Attempt) -> Option<IntentId> {
-        self.find(*attempt)
+    pub fn get_at(&self, id: IntentId, attempt: &Attempt) -> Option<&Intent> {
+        self.slots.get(id.slot()).filter(|it| it.0 == *attempt).map(|it| &it.1)
     }
 
     #[inline(always)]
@@ -236,6 +232,16 @@ impl Intents {
         self.locks.enqueue(id, lock);
     }
 
+    #[inline(always)]
+    pub fn vacancy(&self, target: LockTarget) -> Option<Vacancy> {
+        self.locks.vacancy(target)
+    }
+
+    #[inline(always)]
+    pub fn occupy(&mut self, id: IntentId, vacancy: Vacancy) {
+        self.locks.occupy(id, vacancy);
+    }
+
     /// Returns whether other locks are left on the target.
     #[inline(always)]
     pub fn unlock(&mut self, id: IntentId, lock: Lock) -> bool {
@@ -353,6 +359,7 @@ impl Totals {
             IntentState::Queued => (&mut self.queued, 1),
             _ => return,
         };
+        cold_path();
         *total = total.checked_add_signed(sign * amount as isize).expect("it was counted");
     }
 }

@@ -113,12 +113,13 @@ fn slice_of(buffer: &bytes::Bytes, part: &[u8]) -> bytes::Bytes {
 }
 
 /// Marks a code path that few runs reach. The simulator counts these marks, and reports any that it
-/// never reached.
+/// never reached. The compiler keeps such a path out of the way.
 #[macro_export]
 macro_rules! rare {
-    ($path:literal) => {
+    ($path:literal) => {{
+        kore_model::hint::cold_path();
         tracing::trace!(target: "rare", $path)
-    };
+    }};
 }
 
 /// The types that this crate encodes into entries, sub-batches and checkpoints.

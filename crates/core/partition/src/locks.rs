@@ -71,6 +71,14 @@ struct Locked(LockTarget, Holders);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Holders(u32);
 
+/// Where a target that nobody holds would go. It lasts until the locks next change.
+#[derive(Clone, Copy)]
+pub(crate) struct Vacancy {
+    target: LockTarget,
+    hash: KeyHash,
+    slot: usize,
+}
+
 type Queue = SmallVec<[(IntentId, LockMode); 2]>;
 
 impl LockTarget {
@@ -184,6 +192,18 @@ impl Locks {
         self.search(target).1.is_some()
     }
 
+    #[inline(always)]
+    pub fn vacancy(&self, target: LockTarget) -> Option<Vacancy> {
+        let hash = self.hash(target);
+        self.targets.vacancy(hash).map(|slot| Vacancy { target, hash, slot })
+    }
+
+    /// Gives the intent a [`LockMode::Replace`] lock, with no second search.
+    #[inline(always)]
+    pub fn occupy(&mut self, id: IntentId, Vacancy { target, hash, slot }: Vacancy) {
+        self.targets.fill(slot, hash, Locked(target, Holders::sole(id)));
+    }
+
     #[inline]
     pub fn queue(&self, target: LockTarget) -> impl Iterator<Item = (IntentId, LockMode)> {
         let (sole, queue) = match self.search(target).1.map(Holders::queue) {
@@ -202,7 +222,7 @@ impl Locks {
     pub fn enqueue(&mut self, id: IntentId, Lock { target, mode }: Lock) {
         let (slot, held) = self.search(target);
         if held.is_none() && matches!(mode, LockMode::Replace) {
-            self.targets.fill(slot, self.hash(target), Locked(target, Holders::sole(id)));
+            self.occupy(id, Vacancy { target, hash: self.hash(target), slot });
         } else {
             self.join_queue(slot, held, target, (id, mode));
         }
@@ -258,6 +278,7 @@ impl Locks {
     }
 
     /// Returns whether that left the queue empty, and so freed it.
+    #[cold]
     #[inline(never)]
     fn leave_queue(&mut self, number: usize, entry: (IntentId, LockMode)) -> bool {
         let queue = &mut self.queues[number];

@@ -1,12 +1,13 @@
 //! Applying a Prepare and a Resolve at a participant, which is any Raft group of a batch other than
 //! its home.
 
+use kore_model::hint::{cold_path, unlikely};
 use kore_model::{FinalOutcome, Timestamp};
 
 use crate::evaluate::EvalError;
 use crate::intent::{Intent, IntentState, WaitDie};
 use crate::intent_ring::IntentId;
-use crate::locks::Lock;
+use crate::locks::{Lock, LockMode};
 use crate::output::Outputs;
 use crate::prefetch::Footprint;
 use crate::sub_batch::SubBatchRef;
@@ -44,10 +45,11 @@ impl RaftGroupState {
     ) -> Prepared {
         let &PrepareCommand { attempt, ref priority, .. } = prepare;
         if let Some(id) = self.intents.find(attempt) {
+            cold_path();
             return Prepared::Held(id);
         }
         let precheck = self.precheck(sub_batch);
-        if precheck.depends_on_time(sub_batch) && !prepare.is_checked {
+        if unlikely(precheck.depends_on_time(sub_batch) && !prepare.is_checked) {
             return Prepared::Refused(Vote::Conflict.into());
         }
         let request_id = sub_batch.id();
@@ -58,13 +60,18 @@ impl RaftGroupState {
             let vote = if is_settled { Vote::Duplicate(duplicate) } else { Vote::Conflict };
             return Prepared::Refused(vote.into());
         }
-        let action = self.wait_die(None, priority, sub_batch);
-        if action == WaitDie::Die {
+        // Nothing changes the locks between here and where the intent takes them.
+        let vacancy = sub_batch.sole_lock().and_then(|target| self.intents.vacancy(target));
+        let action = match vacancy {
+            Some(_) => WaitDie::Proceed,
+            None => self.wait_die(None, priority, sub_batch),
+        };
+        if unlikely(action == WaitDie::Die) {
             return Prepared::Refused(Box::new(Vote::Conflict));
         }
         let position = self.position_for(attempt);
         let ttl_start = prepare.begins_ttl.then_some(self.time_bounds.latest);
-        if action == WaitDie::Wait {
+        if unlikely(action == WaitDie::Wait) {
             return Prepared::Held(self.enqueue(
                 (attempt, position),
                 *priority,
@@ -75,6 +82,7 @@ impl RaftGroupState {
         let results = match self.evaluate(request_id.as_ref(), sub_batch, precheck) {
             Ok(results) => results,
             Err(error) => {
+                cold_path();
                 let id = self.enqueue((attempt, position), *priority, ttl_start, sub_batch);
                 return Prepared::Refused(self.vote_against(id, sub_batch, error).into());
             }
@@ -92,7 +100,10 @@ impl RaftGroupState {
                 Intent { position, since, priority: *priority, sub_batch: shared, state, ttl_start }
             },
         );
-        self.lock_all(id, sub_batch);
+        match vacancy {
+            Some(vacancy) => self.intents.occupy(id, vacancy),
+            None => self.lock_all(id, sub_batch),
+        }
         Prepared::Held(id)
     }
 
@@ -160,17 +171,22 @@ impl RaftGroupState {
         let Decision::Commit(receipt) = decision else {
             return self.resolve_otherwise(resolve, decision, out);
         };
-        let Some(id) = self.find_for(resolve, likely, decision) else {
+        let has_voted = |&id: &IntentId| {
+            self.intents.get_at(id, &resolve.attempt).is_some_and(|it| it.has_voted_for(resolve))
+        };
+        let Some(id) = likely.filter(has_voted).or_else(|| self.find_for(resolve, decision)) else {
             return self.resolve_without_intent(resolve, decision);
         };
         let Intent { position, sub_batch: shared, state, mut ttl_start, .. } =
             self.intents.take(id);
         self.start_ttls_at(resolve, &mut ttl_start);
         let sub_batch = &shared.open();
-        self.unlock(id, sub_batch.id_lock());
-        self.unlock(id, sub_batch.stored_locks());
+        match sub_batch.sole_lock() {
+            Some(target) => self.unlock(id, [Lock { target, mode: LockMode::Replace }]),
+            None => self.unlock_all(id, sub_batch),
+        }
         // No step is left, unless an old disk has lost some that home was told of.
-        while !self.apply_in_state(&state, position, ttl_start, sub_batch, out) {}
+        while unlikely(!self.apply_in_state(&state, position, ttl_start, sub_batch, out)) {}
         state.discard();
         self.spares.results.clear();
         if let Some(id) = &sub_batch.id() {
@@ -182,6 +198,7 @@ impl RaftGroupState {
         Some(Ack::Resolved)
     }
 
+    #[cold]
     #[inline(never)]
     fn resolve_otherwise(
         &mut self,
@@ -189,7 +206,7 @@ impl RaftGroupState {
         decision: &Decision,
         out: &mut Outputs,
     ) -> Option<Ack> {
-        let Some(id) = self.find_for(resolve, None, decision) else {
+        let Some(id) = self.find_for(resolve, decision) else {
             return self.resolve_without_intent(resolve, decision);
         };
         if *decision == Decision::AssignOffsets {
@@ -213,18 +230,15 @@ impl RaftGroupState {
     }
 
     /// The intent that is to take the decision.
-    #[inline(always)]
-    fn find_for(
-        &mut self,
-        resolve: &ResolveCommand,
-        likely: Option<IntentId>,
-        decision: &Decision,
-    ) -> Option<IntentId> {
-        let id = self.intents.find_near(likely, &resolve.attempt)?;
+    #[cold]
+    fn find_for(&mut self, resolve: &ResolveCommand, decision: &Decision) -> Option<IntentId> {
+        let id = self.intents.find(resolve.attempt)?;
         match &self.intents[id] {
-            intent if !intent.is_named_by(resolve) => None,
-            Intent { state: IntentState::Voted(Vote::Yes { .. }), .. } => Some(id),
-            _ => self.check_for_lost_vote(resolve, decision, id),
+            intent if intent.has_voted_for(resolve) => Some(id),
+            intent if intent.is_named_by(resolve) => {
+                self.check_for_lost_vote(resolve, decision, id)
+            }
+            _ => None,
         }
     }
 
@@ -255,6 +269,7 @@ impl RaftGroupState {
         Some(id)
     }
 
+    #[cold]
     #[inline(never)]
     fn resolve_without_intent(
         &mut self,

@@ -1,7 +1,6 @@
 //! The state of a Raft group, and its accessors.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::once_with;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -21,7 +20,7 @@ use crate::output::{Outputs, Spares};
 use crate::record_ring::Records;
 use crate::request_ids::{RequestIds, pack};
 use crate::snapshots::Snapshots;
-use crate::table::{DroppedOrders, RowRef, Table, Tables};
+use crate::table::{DroppedOrders, RowRef, Table};
 use crate::tears::TearDetector;
 use crate::tier::is_about_events;
 use crate::time::Timeline;
@@ -46,7 +45,7 @@ pub struct RaftGroupState {
     pub(crate) delays: DeletionDelays,
     /// The last position given out, to an intent or as a row's version.
     pub(crate) position: ApplyPosition,
-    pub(crate) tables: Tables,
+    pub(crate) tables: BTreeMap<TableId, Table>,
     pub(crate) next_offsets: EndOffsets,
     pub(crate) event_aging: EventAging,
     pub(crate) dropped: BTreeSet<Collection>,
@@ -104,7 +103,7 @@ impl RaftGroupState {
             starts: None,
             delays: DeletionDelays::default(),
             position: ApplyPosition::default(),
-            tables: Tables::default(),
+            tables: BTreeMap::new(),
             next_offsets: BTreeMap::new(),
             event_aging: EventAging::default(),
             dropped: BTreeSet::new(),
@@ -360,7 +359,7 @@ impl RaftGroupState {
     /// The table's rows. It is created if the group has never had any.
     #[inline(always)]
     pub(crate) fn table_mut(&mut self, table: TableId) -> &mut Table {
-        self.tables.get_or_add(table, &self.layout)
+        self.tables.entry(table).or_insert_with(|| Table::new(self.layout))
     }
 
     pub fn next_offset(&self, log: EventLogId) -> Offset {
@@ -375,8 +374,9 @@ impl RaftGroupState {
         out: &mut Outputs,
     ) -> Offset {
         let (offset, time) = self.take_offsets(log, 1);
-        // This makes room first, so the event is written straight into its place.
-        out.extend(once_with(|| ApplyOutput::Published { log, offset, time, event: event() }));
+        // With room made first, the event is written straight into its place.
+        out.reserve(1);
+        out.push(ApplyOutput::Published { log, offset, time, event: event() });
         offset
     }
 

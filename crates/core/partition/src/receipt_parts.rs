@@ -166,7 +166,11 @@ fn sort<T>(results: &mut [(u32, T)]) {
 
 #[inline(always)]
 fn values<T: Clone>(results: &[(u32, T)]) -> Vec<T> {
-    results.iter().map(|(_, value)| value.clone()).collect()
+    let mut values = Vec::with_capacity(results.len());
+    for (_, value) in results {
+        values.push(value.clone());
+    }
+    values
 }
 
 #[cfg(test)]

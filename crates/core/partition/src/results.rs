@@ -1,5 +1,6 @@
 //! The results of a batch's parts, which are gathered from its Raft groups into a receipt.
 
+use kore_model::hint::unlikely;
 use kore_model::{EventOffset, Row, Version, WriteResult};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -63,7 +64,7 @@ impl Iterator for WriteResults<'_> {
     #[inline(always)]
     fn next(&mut self) -> Option<WriteResult> {
         let PartResults { base, plain, .. } = self.results;
-        if plain.added != 0 || self.taken >= plain.versioned.count_ones() as usize {
+        if unlikely(plain.added != 0 || self.taken >= plain.versioned.count_ones() as usize) {
             let written;
             (written, self.taken) = self.results.write_from(self.taken)?;
             return Some(written);

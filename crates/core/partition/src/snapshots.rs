@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
+use kore_model::hint::unlikely;
 use kore_model::{SnapshotId, SnapshotReport, TableId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -282,7 +283,7 @@ impl RaftGroupState {
     /// Must be called once the intent at `position` has been applied.
     #[inline(always)]
     pub(crate) fn note_applied(&mut self, position: ApplyPosition, sub_batch: &SubBatchRef) {
-        if !self.snapshots.settling.is_empty() {
+        if unlikely(!self.snapshots.settling.is_empty()) {
             self.note_late_writes(position, sub_batch);
         }
     }

@@ -26,7 +26,7 @@ impl RaftGroupState {
         self.assert_is_loaded();
         self.unloaded = Some(LoadedSize { bytes: self.bytes(), memory_bytes: self.memory_bytes() });
         self.snapshots.clear();
-        self.tables.retain(is_about_events);
+        self.tables.retain(|&id, _| is_about_events(id));
         self.request_ids = RequestIds::new(self.request_ids.window());
     }
 

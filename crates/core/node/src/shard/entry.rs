@@ -97,6 +97,7 @@ impl PendingEntries {
         command.append_to(self.open(needs, round, confirmed, now));
     }
 
+    #[cold]
     #[inline(never)]
     fn find_or_insert(&mut self, round: u64, confirmed: u64) -> usize {
         let at = self.entries.partition_point(|it| it.round <= round);

@@ -109,6 +109,7 @@ impl LeaderHost<'_, '_> {
             .for_each(|run| source.enclose(to, run, letter));
     }
 
+    #[cold]
     #[inline(never)]
     fn send_rare(&mut self, to: RaftGroupId, message: Message, is_resend: bool) {
         let source = self.source();

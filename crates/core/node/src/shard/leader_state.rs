@@ -97,7 +97,7 @@ impl LeaderState {
             // attempted" could be false. Look its outcome up instead.
             JobBody::Batch(plan) if is_from_future(&plan, cx) => {
                 if plan.home() == state.id() {
-                    let lookup = plan.lookup();
+                    let lookup = plan.lookup().into();
                     self.coordinate(Requester::Batch(caller), lookup, deadline, state, cx);
                 } else {
                     cx.refuse(caller, NotAttempted::not_leader(plan.home(), None));
@@ -119,6 +119,7 @@ impl LeaderState {
                     }
                     Some(refusal) => match plan.refused(refusal.clone()) {
                         Some(plan) => {
+                            let plan = plan.into();
                             self.coordinate(Requester::Batch(caller), plan, deadline, state, cx)
                         }
                         None => cx.refuse(caller, refusal),
@@ -247,7 +248,7 @@ impl LeaderState {
         let time = self.output.time.read_time(state, cx);
         let locking = self.reads.serve(state, raft, &mut self.output.rounds, time, cx);
         for (caller, plan, deadline) in locking {
-            self.coordinate(Requester::Get(caller), plan, deadline, state, cx);
+            self.coordinate(Requester::Get(caller), plan.into(), deadline, state, cx);
         }
     }
 
@@ -380,7 +381,7 @@ impl LeaderState {
     fn coordinate(
         &mut self,
         requester: Requester,
-        plan: BatchPlan,
+        plan: Box<BatchPlan>,
         deadline: Instant,
         state: &RaftGroupState,
         cx: &mut Context,

@@ -505,6 +505,7 @@ impl Shard {
         }
     }
 
+    #[cold]
     #[inline(never)]
     fn receive_other(
         &mut self,
@@ -650,6 +651,7 @@ impl Shard {
 
     /// Brings the budget for reads up to date. A node also keeps what the leaders on other nodes
     /// have read, so each has only its share.
+    #[cold]
     fn count_reads(&self, cx: &mut Context) {
         let limit = cx.state.config.queued_bytes / cx.state.map.ring.len().max(1);
         let held = self.replicas.iter().filter_map(RaftGroupReplica::held_reads);

@@ -10,6 +10,7 @@
 //!   drops what the lost history had made.
 
 use kore_control::{ClusterMap, GroupId};
+use kore_model::hint::unlikely;
 use kore_model::{LogIndex, Reservations};
 use kore_partition::{RaftGroupCommand, RaftGroupState};
 use tracing::warn;
@@ -33,8 +34,9 @@ pub(super) struct NumberingCheck {
 
 impl NumberingCheck {
     /// Whether the Raft group has the same reservations as the map.
+    #[inline]
     pub fn agrees(&mut self, state: &RaftGroupState, map: &ClusterMap) -> bool {
-        if self.map_version != map.version {
+        if unlikely(self.map_version != map.version) {
             let (reservations, settled) = (map.reservations.clone(), map.settled_reservation());
             *self = Self { map_version: map.version, reservations, settled, ..Self::default() };
         }

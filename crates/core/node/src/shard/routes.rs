@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
+use kore_model::hint::{cold_path, unlikely};
 use kore_model::{Instant, NodeId, RaftGroupId};
 use rand::seq::IndexedRandom;
 
@@ -84,7 +85,7 @@ impl LeaderRoutes {
 pub(super) fn confirm(source: &LetterSource, sender: NodeId, cx: &mut Context) {
     let (&LetterSource { from, origin, relayed, .. }, now) = (source, cx.now.instant);
     let mut route = Route { heard: Some(now), ..Route::new(origin, now) };
-    if relayed {
+    if unlikely(relayed) {
         let known = cx.state.routes.get(from);
         (route.heard, route.detour) = known.map_or((None, None), |it| (it.heard, it.detour));
         if route.heard.is_none_or(|heard| now - heard >= GUESS_LIFETIME_MIN) {
@@ -122,6 +123,7 @@ pub(super) fn choose_path(
     } else if let Some(route) = routes.get(to).filter(is_fresh) {
         route.path(route.node_for(unanswered, cx))
     } else {
+        cold_path();
         let route = reconsider(to, unanswered, cx);
         route.map_or((None, None), |route| route.path(route.node_for(unanswered, cx)))
     }
@@ -187,7 +189,10 @@ impl Route {
             cx.now.instant - heard < LEADER_SILENCE_MAX
                 && cx.state.routes.down.get(&self.first_guess).is_none_or(|&down| down < heard)
         };
-        if self.guess != self.first_guess && !is_resend && self.heard.is_some_and(may_still_lead) {
+        if unlikely(self.guess != self.first_guess)
+            && !is_resend
+            && self.heard.is_some_and(may_still_lead)
+        {
             self.first_guess
         } else {
             self.guess

@@ -62,6 +62,7 @@ impl LogGauge {
         (std::mem::replace(&mut self.reported, own) != own).then_some(own)
     }
 
+    #[inline]
     pub fn fill(&self, wal: &WorkerWal, log_bytes: u64) -> LogFill {
         let own = self.own(wal, log_bytes);
         if self.reports.is_empty() {
@@ -81,6 +82,7 @@ impl LogGauge {
         }
     }
 
+    #[inline]
     fn own(&self, wal: &WorkerWal, log_bytes: u64) -> LogFill {
         let held = self.held.map_or(0, |(bytes, logged)| bytes + wal.total_bytes() - logged);
         let part = |percent: u64| log_bytes.saturating_mul(percent) / 100;

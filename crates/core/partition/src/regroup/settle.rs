@@ -35,10 +35,7 @@ impl RaftGroupState {
                 }
             }
         }
-        let staged = TransactionTable::Staged.id();
-        if let Some(rows) = self.tables.remove(&staged) {
-            kept.tables.insert(staged, rows);
-        }
+        kept.tables.extend(self.tables.remove_entry(&TransactionTable::Staged.id()));
         (self.tables, self.request_ids) = (kept.tables, kept.request_ids);
         InFlight { state: self, entries: Vec::new() }
     }

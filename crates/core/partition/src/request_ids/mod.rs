@@ -465,9 +465,16 @@ impl RequestIds {
         }
     }
 
+    /// Nearly every ID is new, and then no other has its hash.
+    #[inline(always)]
     fn place_of_chosen(&self, digest: Digest) -> Option<OutcomePlace> {
-        let is_match = |place| self.outcome_at(place).digest == digest;
-        self.chosen.find(self.chosen.hash(u128::from_ne_bytes(digest)), is_match)
+        let hash = self.chosen.hash(u128::from_ne_bytes(digest));
+        self.chosen.find_map(hash, Some).and_then(|_| self.place_among_equal_hashes(hash, digest))
+    }
+
+    #[cold]
+    fn place_among_equal_hashes(&self, hash: KeyHash, digest: Digest) -> Option<OutcomePlace> {
+        self.chosen.find(hash, |place| self.outcome_at(place).digest == digest)
     }
 
     fn outcome_at(&self, OutcomePlace(key, at): OutcomePlace) -> &StoredOutcome {

@@ -164,6 +164,13 @@ impl Lock {
         }
     }
 
+    /// The target of the lock that fills the bytes, if that is a [`LockMode::Replace`].
+    #[inline(always)]
+    pub(super) fn unpack_sole(packed: &[u8]) -> Option<LockTarget> {
+        let [target @ .., mode] = <[u8; 9]>::try_from(packed).ok()?;
+        (mode == REPLACE | NO_NUMBER).then_some(LockTarget(u64::from_le_bytes(target)))
+    }
+
     /// Takes a lock from the start of the bytes.
     #[inline(always)]
     pub(super) fn unpack(packed: &mut &[u8]) -> Option<Self> {

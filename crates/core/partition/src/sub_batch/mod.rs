@@ -24,6 +24,7 @@ mod writer;
 use std::ops::Range;
 
 use bytes::Bytes;
+use kore_model::hint::unlikely;
 use kore_model::limits;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use zerocopy::FromBytes;
@@ -208,7 +209,7 @@ impl<'a> SubBatchRef<'a> {
         let (head, mut rest) = Head::ref_from_prefix(bytes).ok()?;
         let (bits, mut lock_bytes) = (head.bits.get(), usize::from(head.lock_bytes));
         let (mut read_limit, mut id) = (None, None);
-        if bits & (Head::IS_FLAT | Head::HAS_READ_LIMIT) != Head::IS_FLAT {
+        if unlikely(bits & (Head::IS_FLAT | Head::HAS_READ_LIMIT) != Head::IS_FLAT) {
             let limit;
             (limit, rest) =
                 U32::ref_from_prefix(rest).ok().filter(|_| bits & Head::IS_FLAT != 0)?;
@@ -217,7 +218,7 @@ impl<'a> SubBatchRef<'a> {
         if bits & Head::HAS_ID != 0 {
             id = Some(StoredId::take(&mut rest)?);
         }
-        if head.lock_bytes == Head::MANY_LOCKS {
+        if unlikely(head.lock_bytes == Head::MANY_LOCKS) {
             let size;
             (rest, size) = U32::ref_from_suffix(rest).ok()?;
             lock_bytes = size.get() as usize;
@@ -309,6 +310,12 @@ impl<'a> SubBatchRef<'a> {
         Some(LockTarget(u64::from_le_bytes(*self.locks.first_chunk()?)))
     }
 
+    /// The target of its only lock, if that is exclusive and it has no request ID. Most participants have just that.
+    #[inline(always)]
+    pub(crate) fn sole_lock(&self) -> Option<LockTarget> {
+        Lock::unpack_sole(self.locks).filter(|_| !self.has_id())
+    }
+
     /// All its locks but that of the request ID.
     #[inline(always)]
     pub(crate) fn stored_locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
@@ -336,7 +343,7 @@ impl<'a> SubBatchRef<'a> {
     /// An owned sub-batch. It keeps the whole buffer alive, or is a copy if there is none.
     #[inline(always)]
     pub fn to_shared(self) -> SubBatch {
-        if self.buffer.is_empty() {
+        if unlikely(self.buffer.is_empty()) {
             return SubBatch(Bytes::copy_from_slice(self.bytes));
         }
         SubBatch(crate::slice_of(self.buffer, self.bytes))

@@ -22,6 +22,7 @@
 
 use std::time::Duration;
 
+use kore_model::hint::unlikely;
 use kore_model::{Add, EventLogId, PartitionId, RaftGroupId, StreamId, StreamPartition, TableId};
 use zerocopy::FromBytes;
 use zerocopy::byteorder::little_endian::{I64, U16, U32};
@@ -159,7 +160,7 @@ impl<'a> Op<'a> {
         let (head, mut rest) = ShortHead::ref_from_prefix(bytes).ok()?;
         let (mut tag, mut collection) = (u32::from(head.tag), u32::from(head.collection));
         let mut sizes = (usize::from(head.key_bytes), usize::from(head.body_bytes));
-        if tag as u8 == WideHead::MARK {
+        if unlikely(tag as u8 == WideHead::MARK) {
             let head;
             (head, rest) = WideHead::ref_from_prefix(bytes).ok()?;
             (tag, collection) = (head.tag.get(), head.collection.get());

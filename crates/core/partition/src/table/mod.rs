@@ -14,7 +14,6 @@ mod saved_places;
 mod size_classes;
 mod sizes;
 mod store;
-mod tables;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -36,7 +35,6 @@ pub(crate) use self::row_run::RowRun;
 use self::saved_places::SavedPlace;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
-pub(crate) use self::tables::Tables;
 use self::tombstones::Tombstones;
 use crate::DefragmentStep;
 use crate::checkpoint_segments::SegmentId;

@@ -7,6 +7,7 @@ use std::num::NonZeroU16;
 
 use bytes::Bytes;
 use kore_model::Row;
+use kore_model::hint::cold_path;
 
 use super::row::{RowRef, SizedRow};
 use crate::DefragmentStep;
@@ -119,7 +120,10 @@ impl Page {
                 let size = usize::from(*slot_bytes);
                 &bytes[slot.wrapping_mul(size)..][..size]
             }
-            Slots::Large(rows) => &rows[slot],
+            Slots::Large(rows) => {
+                cold_path();
+                &rows[slot]
+            }
         }
     }
 

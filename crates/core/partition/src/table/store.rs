@@ -205,6 +205,7 @@ impl RowStore {
 
     /// Empties pages until no size class has too many free slots. `moved` is called for each row
     /// that moves, with its key, its old slot and its new one.
+    #[cold]
     #[inline(never)]
     pub fn compact(&mut self, mut moved: impl FnMut(&[u8], SlotId, SlotId)) {
         while let Some(slot_size) = self.fragmented.pop() {
