@@ -93,8 +93,8 @@ pub use scan::PageRead;
 pub use snapshots::{SnapshotCommand, SnapshotKey, SnapshotMemory};
 pub use staged::{StagedRows, check_staged, encode_staged};
 pub use sub_batch::{
-    AddLocking, IdLifetime, Kinds, Op, OpKind, RequestIdPart, SubBatch, SubBatchHeader,
-    SubBatchRef, SubBatchWriter,
+    AddLocking, IdLifetime, Kinds, NumberedPart, Op, OpKind, RequestIdPart, SubBatch,
+    SubBatchHeader, SubBatchRef, SubBatchWriter,
 };
 pub use totals::snapshot_to_add_up;
 pub use ttl_start::CommitTime;

@@ -1,7 +1,9 @@
 //! Writes a batch's parts as one sub-batch for each Raft group.
 
 use kore_model::{PartitionId, RaftGroupId};
-use kore_partition::{AddLocking, BatchPart, Kinds, RequestIdPart, SubBatchHeader, SubBatchWriter};
+use kore_partition::{
+    AddLocking, BatchPart, Kinds, NumberedPart, RequestIdPart, SubBatchHeader, SubBatchWriter,
+};
 use smallvec::SmallVec;
 
 use super::{BatchPlan, PART_BYTES, SubBatchMeta};
@@ -9,7 +11,7 @@ use super::{BatchPlan, PART_BYTES, SubBatchMeta};
 /// A batch's parts, each with its Raft group and its number.
 #[derive(Default)]
 pub(super) struct Parts<'a> {
-    parts: SmallVec<[(u32, BatchPart<'a>); 8]>,
+    parts: SmallVec<[NumberedPart<'a>; 8]>,
     /// Each is a group and an index into `parts`. Sorting these moves no part, and keeps each group's
     /// parts in the batch's order.
     places: SmallVec<[u64; 10]>,
@@ -83,16 +85,13 @@ impl Split {
         let (parts, mut own, mut away) = (&parts[..], None, SmallVec::new());
         for places in places.chunk_by(|&a, &b| group_of(a) == group_of(b)) {
             let group = group_of(places[0]);
-            let (has_id, mut adds) = (id_at == Some(group), false);
+            let has_id = id_at == Some(group);
             let header = if has_id { header } else { without_id };
             let mut writer = SubBatchWriter::new(header, locking, &mut buffer);
-            for (number, part) in places.iter().filter_map(|&it| parts.get(it as u32 as usize)) {
-                writer.push(*number, part);
-                adds |= part.adds();
-            }
+            writer.extend(places.iter().map_while(|&it| parts.get(it as u32 as usize)));
             let (has_events, at) = (writer.kinds().intersects(Kinds::EVENTS), writer.finish());
             let at = at.start as u32..at.end as u32;
-            let begins_ttl = writer.begins_ttl();
+            let (begins_ttl, adds) = (writer.begins_ttl(), writer.adds());
             let meta = SubBatchMeta { group, at, has_id, has_events, begins_ttl, adds };
             if group == home {
                 own = Some(meta);

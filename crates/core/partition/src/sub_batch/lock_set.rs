@@ -39,9 +39,9 @@ impl LockSet {
         Self { locks: SmallVec::new(), id: id.map(|id| Lock::of_digest(&id.digest).target), adds }
     }
 
-    /// Adds the part's locks. `has_last_key` saves a hash, if the last part was a condition on its key.
+    /// Adds the part's locks. A write that `is_checked` has a condition on its key too.
     #[inline(always)]
-    pub fn add(&mut self, part: &BatchPart, has_last_key: bool) {
+    pub fn add(&mut self, part: &BatchPart, is_checked: bool) {
         let read =
             if self.adds == AddLocking::Shared { LockMode::Read } else { LockMode::HeldRead };
         let (target, mode) = match *part {
@@ -51,9 +51,12 @@ impl LockSet {
             BatchPart::NextOffset(stream, _) => (LockTarget::first_log(stream), read),
             BatchPart::NextOffsetIn(log, _) => (LockTarget::later_log(log), read),
             BatchPart::Write(key, change) => {
-                let last = self.locks.last().filter(|_| has_last_key);
-                let target = last.map_or_else(|| row(key), |it| it.target);
-                (target, self.mode_of_write(key, change, target))
+                let target = row(key);
+                let mode = self.mode_of_write(key, change, target);
+                if is_checked && !matches!(mode, LockMode::Replace) {
+                    self.push(target, read);
+                }
+                (target, mode)
             }
             BatchPart::CommitOffset(key, ..) => (row(key), LockMode::Replace),
             BatchPart::Event(stream, ..) => (LockTarget::first_log(stream), APPEND),
@@ -63,6 +66,11 @@ impl LockSet {
                 (event_log(log, is_first_log), APPEND)
             }
         };
+        self.push(target, mode);
+    }
+
+    #[inline(always)]
+    fn push(&mut self, target: LockTarget, mode: LockMode) {
         match self.locks.last_mut() {
             Some(last)
                 if last.target == target && [last.mode, LockMode::Replace].contains(&mode) =>
@@ -104,11 +112,15 @@ impl LockSet {
 
     /// Removes duplicates. A target with a [`LockMode::Replace`] lock keeps no other, since that one
     /// excludes everything and is held the longest.
-    #[inline]
+    #[inline(always)]
     pub fn merge(&mut self) {
-        if self.locks.len() < 2 {
-            return;
+        if self.locks.len() > 1 {
+            self.merge_several();
         }
+    }
+
+    #[inline(never)]
+    fn merge_several(&mut self) {
         let is_replace = |lock: &Lock| lock.mode == LockMode::Replace;
         self.locks.sort_unstable_by_key(|it| (it.target, Reverse((is_replace(it), it.mode))));
         self.locks.dedup_by(|it, kept| {

@@ -35,7 +35,7 @@ use self::id::StoredId;
 pub use self::id::{IdLifetime, RequestIdPart};
 pub use self::lock_set::AddLocking;
 pub use self::op::{Kinds, Op, OpKind};
-pub use self::writer::SubBatchWriter;
+pub use self::writer::{NumberedPart, SubBatchWriter};
 use crate::BatchPart;
 use crate::codec::{Codec, Reader};
 use crate::locks::{Lock, LockTarget};
@@ -107,7 +107,7 @@ impl SubBatch {
     ) -> Self {
         let mut bytes = Vec::new();
         let mut writer = SubBatchWriter::new(&header, adds, &mut bytes);
-        parts.for_each(|(number, part)| writer.push(number, &part));
+        writer.extend(Vec::from_iter(parts).iter());
         writer.finish();
         Self(bytes.into())
     }
@@ -159,7 +159,7 @@ impl SubBatch {
     ) -> Self {
         let mut bytes = Vec::new();
         let mut writer = SubBatchWriter::new(&header, AddLocking::Shared, &mut bytes);
-        parts.for_each(|(number, part)| writer.push(number, &part));
+        writer.extend(Vec::from_iter(parts).iter());
         writer.finish_with(locks);
         Self(bytes.into())
     }

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use kore_model::{PartitionId, StreamId, StreamPartition};
+use kore_model::hint::unlikely;
+use kore_model::{Add, PartitionId, StreamId, StreamPartition};
 use zerocopy::IntoBytes;
 
 use super::lock_set::LockSet;
 use super::op::{AddHead, Placement, ShortHead, WideHead, tag};
 use super::{AddLocking, Head, Kinds, OpKind, SubBatchHeader};
-use crate::codec::Codec;
+use crate::codec::{Codec, varint};
 use crate::locks::Lock;
 use crate::part::{EventExtras, EventRef};
 use crate::ttl_start::counts_from_commit;
@@ -19,6 +20,9 @@ const SHORT_VALUE_BYTES: usize = u16::MAX as usize - 64;
 /// Stands for the size of a value that is known only once it has been written.
 const ANY_SIZE: usize = usize::MAX;
 
+/// A part, with its number among the batch's parts of that kind.
+pub type NumberedPart<'a> = (u32, BatchPart<'a>);
+
 /// Appends one sub-batch to a buffer. It is whole only after [`Self::finish`].
 pub struct SubBatchWriter<'a> {
     out: &'a mut Vec<u8>,
@@ -26,17 +30,18 @@ pub struct SubBatchWriter<'a> {
     flags: u16,
     kinds: Kinds,
     begins_ttl: bool,
+    adds: bool,
     locks: LockSet,
-    last: LastOp,
 }
 
-/// Where the last operation is in the buffer.
-#[derive(Default)]
-struct LastOp {
-    key: Range<usize>,
+/// An operation whose key has been written, and whose head is filled in once its body has been.
+struct OpenOp {
+    head: usize,
+    body: usize,
+    tag: u32,
+    collection: u32,
+    key_bytes: usize,
     is_wide: bool,
-    /// Its table if it is a condition, which a write to its key may join.
-    checked_table: Option<u32>,
 }
 
 impl<'a> SubBatchWriter<'a> {
@@ -53,39 +58,40 @@ impl<'a> SubBatchWriter<'a> {
             id.store(out);
         }
         let locks = LockSet::new(header.id.as_ref(), adds);
-        Self {
-            out,
-            start,
-            flags,
-            kinds: Kinds::empty(),
-            begins_ttl: false,
-            locks,
-            last: LastOp::default(),
-        }
+        Self { out, start, flags, kinds: Kinds::empty(), begins_ttl: false, adds: false, locks }
     }
 
-    /// Appends a part, with its number among the batch's parts of that kind.
+    /// Appends the parts. A short condition joins a write to its key that comes next.
     #[inline(always)]
-    pub fn push(&mut self, number: u32, part: &BatchPart) {
-        let mut has_joined = false;
-        match *part {
-            BatchPart::Expect(key, expect) => {
-                let size = if let ExpectRef::Value(value) = expect { value.len() } else { 0 };
-                self.begin(OpKind::Expect, 0, number, key, size);
-                (number, expect).write(self.out);
-                self.last.checked_table = Some(key.table.0);
+    pub fn extend<'b>(&mut self, mut parts: impl Iterator<Item = &'b NumberedPart<'b>>) {
+        let (mut next, mut condition) = (parts.next(), None);
+        while let Some(numbered @ &(number, ref part)) = next {
+            next = parts.next();
+            match *part {
+                BatchPart::Expect(key, expect) => match next {
+                    Some(&(_, BatchPart::Write(written, _)))
+                        if written == key && is_short(number, expect) =>
+                    {
+                        condition = Some(numbered);
+                    }
+                    _ => self.push_rare(number, part),
+                },
+                BatchPart::Write(key, change) => {
+                    let condition = condition.take();
+                    self.write(number, key, change, condition);
+                    self.note(part, condition.is_some());
+                }
+                BatchPart::Event(stream, partition, ref event) => {
+                    self.event(number, stream, None, partition, event);
+                    self.note(part, false);
+                }
+                BatchPart::EventIn(log, partition, ref event) => {
+                    self.event(number, log.stream, Some(log.partition), partition, event);
+                    self.note(part, false);
+                }
+                _ => self.push_rare(number, part),
             }
-            BatchPart::Write(key, change) => has_joined = self.write(number, key, change),
-            BatchPart::Event(stream, partition, ref event) => {
-                self.event(number, stream, None, partition, event);
-            }
-            BatchPart::EventIn(log, partition, ref event) => {
-                self.event(number, log.stream, Some(log.partition), partition, event);
-            }
-            _ => self.push_rare(number, part),
         }
-        self.end_body();
-        self.locks.add(part, has_joined);
     }
 
     /// The kinds of operation that it has so far.
@@ -96,6 +102,11 @@ impl<'a> SubBatchWriter<'a> {
     /// What [`super::SubBatchRef::begins_ttl`] would say of it so far.
     pub fn begins_ttl(&self) -> bool {
         self.begins_ttl
+    }
+
+    /// Whether any part so far [adds](BatchPart::adds) a row or an event.
+    pub fn adds(&self) -> bool {
+        self.adds
     }
 
     /// Appends the locks that its parts need, and returns its range in the buffer.
@@ -111,13 +122,20 @@ impl<'a> SubBatchWriter<'a> {
         self.end();
     }
 
+    /// Takes the locks of a part that has been written, and of a condition that has joined it.
+    #[inline(always)]
+    fn note(&mut self, part: &BatchPart, has_joined: bool) {
+        self.adds |= part.adds();
+        self.locks.add(part, has_joined);
+    }
+
     #[inline(always)]
     fn end(&mut self) -> Range<usize> {
         let ops_end = self.out.len();
         self.locks.pack(self.out);
         let size = self.out.len() - ops_end;
         let lock_bytes = size.min(Head::MANY_LOCKS.into()) as u8;
-        if lock_bytes == Head::MANY_LOCKS {
+        if unlikely(lock_bytes == Head::MANY_LOCKS) {
             self.out.extend_from_slice(&(size as u32).to_le_bytes());
         }
         self.patch(self.start, &Head { bits: (self.flags | self.kinds.bits()).into(), lock_bytes });
@@ -129,58 +147,67 @@ impl<'a> SubBatchWriter<'a> {
         self.out[at..][..size_of_val(value)].copy_from_slice(value.as_bytes());
     }
 
-    /// Appends an operation's head and key. Its body follows, with a value of this size.
+    /// Appends room for an operation's head, and its key. Its body follows, with a value of this size.
     #[inline(always)]
-    fn begin(&mut self, kind: OpKind, detail: u32, number: u32, key: KeyRef, value_bytes: usize) {
-        let tag = tag::new(kind, detail, number);
-        let is_wide = (tag | key.table.0) > u16::MAX.into()
-            || key.bytes.len() > u8::MAX.into()
+    fn open_op(
+        &mut self,
+        kind: OpKind,
+        detail: u32,
+        number: u32,
+        key: KeyRef,
+        value_bytes: usize,
+    ) -> OpenOp {
+        let (tag, collection, key_bytes) =
+            (tag::new(kind, detail, number), key.table.0, key.bytes.len());
+        let is_wide = (tag | collection) > u16::MAX.into()
+            || key_bytes > u8::MAX.into()
             || value_bytes > SHORT_VALUE_BYTES;
-        if is_wide {
-            self.begin_wide(tag, key);
+        let head = self.out.len();
+        if unlikely(is_wide) {
+            self.out.extend_from_slice(&[0; size_of::<WideHead>()]);
         } else {
-            let head = ShortHead {
-                tag: (tag as u16).into(),
-                collection: (key.table.0 as u16).into(),
-                key_bytes: key.bytes.len() as u8,
-                body_bytes: 0.into(),
-            };
-            self.out.extend_from_slice(head.as_bytes());
+            self.out.extend_from_slice(&[0; size_of::<ShortHead>()]);
         }
-        let start = self.out.len();
         self.out.extend_from_slice(key.bytes);
-        self.last = LastOp { key: start..self.out.len(), is_wide, checked_table: None };
         self.kinds |= Kinds::of(kind);
+        OpenOp { head, body: self.out.len(), tag, collection, key_bytes, is_wide }
     }
 
-    #[inline(never)]
-    fn begin_wide(&mut self, tag: u32, key: KeyRef) {
+    #[inline(always)]
+    fn close_op(&mut self, op: OpenOp) {
+        let body_bytes = self.out.len() - op.body;
+        if op.is_wide {
+            return self.close_wide_op(op, body_bytes);
+        }
+        let head = ShortHead {
+            tag: (op.tag as u16).into(),
+            collection: (op.collection as u16).into(),
+            key_bytes: op.key_bytes as u8,
+            body_bytes: u16::try_from(body_bytes).expect("its value is short").into(),
+        };
+        self.patch(op.head, &head);
+    }
+
+    #[cold]
+    fn close_wide_op(&mut self, op: OpenOp, body_bytes: usize) {
         let head = WideHead {
             mark: WideHead::MARK,
-            tag: tag.into(),
-            collection: key.table.0.into(),
-            key_bytes: u16::try_from(key.bytes.len()).expect("a key's size is limited").into(),
-            body_bytes: 0.into(),
+            tag: op.tag.into(),
+            collection: op.collection.into(),
+            key_bytes: u16::try_from(op.key_bytes).expect("a key's size is limited").into(),
+            body_bytes: u32::try_from(body_bytes).expect("a batch's size is limited").into(),
         };
-        self.out.extend_from_slice(head.as_bytes());
+        self.patch(op.head, &head);
     }
 
-    /// Fills in the size of the last body, which is the last field of either head.
     #[inline(always)]
-    fn end_body(&mut self) {
-        let (head_end, size) = (self.last.key.start, self.out.len() - self.last.key.end);
-        if self.last.is_wide {
-            let size = u32::try_from(size).expect("a batch's size is limited");
-            self.patch(head_end - size_of::<u32>(), &size.to_le_bytes());
-        } else {
-            let size = u16::try_from(size).expect("its value is short");
-            self.patch(head_end - size_of::<u16>(), &size.to_le_bytes());
-        }
-    }
-
-    /// Returns whether the write has joined the last operation.
-    #[inline(always)]
-    fn write(&mut self, number: u32, key: KeyRef, change: ChangeRef) -> bool {
+    fn write(
+        &mut self,
+        number: u32,
+        key: KeyRef,
+        change: ChangeRef,
+        condition: Option<&NumberedPart>,
+    ) {
         let (kind, size) = match change {
             ChangeRef::Put { value, ttl: None } => (OpKind::Put, value.len()),
             ChangeRef::Put { value, ttl: Some(_) } => (OpKind::TtlPut, value.len()),
@@ -189,52 +216,26 @@ impl<'a> SubBatchWriter<'a> {
                 (OpKind::Add, 0)
             }
         };
-        let has_joined = self.join(kind, number, key, size);
-        if !has_joined {
-            self.begin(kind, 0, number, key, size);
+        let mut op = self.open_op(kind, 0, number, key, size);
+        if let Some(&(its_number, BatchPart::Expect(_, expect))) = condition {
+            (its_number, expect).write(self.out);
+            op.tag = tag::new(kind, (self.out.len() - op.body) as u32, number);
+            self.kinds |= Kinds::EXPECT;
         }
-        let (variant, add) = match change {
+        match change {
             ChangeRef::Put { value, ttl } => {
                 if let Some(ttl) = ttl {
                     self.begins_ttl |= counts_from_commit(key.table);
                     u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX).write(self.out);
                 }
                 self.out.extend_from_slice(value);
-                return has_joined;
             }
-            ChangeRef::Delete => return has_joined,
-            ChangeRef::Add(add) => (0, add),
-            ChangeRef::Escrow(add) => (1, add),
-            ChangeRef::ExactEscrow(add) => (2, add),
-        };
-        self.out.extend_from_slice(AddHead { variant, delta: add.delta.into() }.as_bytes());
-        if add.is_bounded() {
-            (add.floor, add.ceiling).write(self.out);
+            ChangeRef::Delete => {}
+            ChangeRef::Add(add) => write_add(0, add, self.out),
+            ChangeRef::Escrow(add) => write_add(1, add, self.out),
+            ChangeRef::ExactEscrow(add) => write_add(2, add, self.out),
         }
-        has_joined
-    }
-
-    /// Turns the last operation into this write, if it is a short condition on its key.
-    #[inline(always)]
-    fn join(&mut self, kind: OpKind, number: u32, key: KeyRef, value_bytes: usize) -> bool {
-        let LastOp { key: ref checked, is_wide, checked_table } = self.last;
-        let (head_end, condition_bytes) = (checked.start, self.out.len() - checked.end);
-        if checked_table != Some(key.table.0)
-            || condition_bytes > tag::DETAIL_MAX
-            || self.out[checked.clone()] != *key.bytes
-        {
-            return false;
-        }
-        let tag = tag::new(kind, condition_bytes as u32, number);
-        match u16::try_from(tag) {
-            _ if is_wide => self.patch(head_end - size_of::<WideHead>() + 1, &tag.to_le_bytes()),
-            Ok(tag) if value_bytes <= SHORT_VALUE_BYTES => {
-                self.patch(head_end - size_of::<ShortHead>(), &tag.to_le_bytes());
-            }
-            _ => return false,
-        }
-        (self.kinds, self.last.checked_table) = (self.kinds | Kinds::of(kind), None);
-        true
+        self.close_op(op);
     }
 
     #[inline(always)]
@@ -252,9 +253,10 @@ impl<'a> SubBatchWriter<'a> {
             return self.full_event(number, stream, later_log, partition, event);
         };
         let detail = first_log(later_log) | if event.key.is_none() { tag::HAS_NO_KEY } else { 0 };
-        self.begin(OpKind::Event, detail, number, on(stream, key), value.len());
+        let op = self.open_op(OpKind::Event, detail, number, on(stream, key), value.len());
         self.place(later_log, partition);
         self.out.extend_from_slice(value);
+        self.close_op(op);
     }
 
     #[inline(never)]
@@ -267,9 +269,10 @@ impl<'a> SubBatchWriter<'a> {
         event: &EventRef,
     ) {
         let detail = tag::IS_FULL_EVENT | first_log(later_log);
-        self.begin(OpKind::Event, detail, number, on(stream, &[]), ANY_SIZE);
+        let op = self.open_op(OpKind::Event, detail, number, on(stream, &[]), ANY_SIZE);
         self.place(later_log, partition);
         event.write(self.out);
+        self.close_op(op);
     }
 
     #[inline(always)]
@@ -281,40 +284,60 @@ impl<'a> SubBatchWriter<'a> {
 
     #[inline(never)]
     fn push_rare(&mut self, number: u32, part: &BatchPart) {
-        let mut begin = |kind, detail, key, size| self.begin(kind, detail, number, key, size);
+        let (kind, detail, key, size) = match *part {
+            BatchPart::Expect(key, ExpectRef::Value(value)) => {
+                (OpKind::Expect, 0, key, value.len())
+            }
+            BatchPart::Expect(key, _) => (OpKind::Expect, 0, key, 0),
+            BatchPart::NextOffset(stream, _) => {
+                (OpKind::NextOffset, first_log(None), on(stream, &[]), 0)
+            }
+            BatchPart::NextOffsetIn(log, _) => (OpKind::NextOffset, 0, on(log.stream, &[]), 0),
+            BatchPart::Read(key) => (OpKind::Read, 0, key, 0),
+            BatchPart::CheckOwner(key, owner) => (OpKind::CheckOwner, 0, key, owner.len()),
+            BatchPart::CommitOffset(key, ..) => (OpKind::CommitOffset, 0, key, 0),
+            BatchPart::Publish(rows) => (OpKind::Publish, 0, on(rows.log.stream, &[]), ANY_SIZE),
+            BatchPart::Bundle(it) => (OpKind::Bundle, 0, on(it.log.stream, &[]), ANY_SIZE),
+            BatchPart::Write(..) | BatchPart::Event(..) | BatchPart::EventIn(..) => {
+                unreachable!("it is not rare")
+            }
+        };
+        let op = self.open_op(kind, detail, number, key, size);
         match *part {
-            BatchPart::NextOffset(stream, offset) => {
-                begin(OpKind::NextOffset, first_log(None), on(stream, &[]), 0);
+            BatchPart::Expect(_, expect) => (number, expect).write(self.out),
+            BatchPart::NextOffset(_, offset) => {
                 self.place(None, StreamPartition(0));
                 offset.write(self.out);
             }
             BatchPart::NextOffsetIn(log, offset) => {
-                begin(OpKind::NextOffset, 0, on(log.stream, &[]), 0);
                 self.place(Some(log.partition), StreamPartition(0));
                 offset.write(self.out);
             }
-            BatchPart::Read(key) => begin(OpKind::Read, 0, key, 0),
-            BatchPart::CheckOwner(key, owner) => {
-                begin(OpKind::CheckOwner, 0, key, owner.len());
-                self.out.extend_from_slice(owner);
-            }
-            BatchPart::CommitOffset(key, expected, offset) => {
-                begin(OpKind::CommitOffset, 0, key, 0);
-                (expected, offset).write(self.out);
-            }
-            BatchPart::Publish(rows) => {
-                begin(OpKind::Publish, 0, on(rows.log.stream, &[]), ANY_SIZE);
-                crate::encode(&rows, self.out);
-            }
-            BatchPart::Bundle(bundle) => {
-                begin(OpKind::Bundle, 0, on(bundle.log.stream, &[]), ANY_SIZE);
-                crate::encode(&bundle, self.out);
-            }
-            BatchPart::Expect(..)
-            | BatchPart::Write(..)
-            | BatchPart::Event(..)
-            | BatchPart::EventIn(..) => unreachable!("it is not rare"),
+            BatchPart::CheckOwner(_, owner) => self.out.extend_from_slice(owner),
+            BatchPart::CommitOffset(_, expected, offset) => (expected, offset).write(self.out),
+            BatchPart::Publish(rows) => crate::encode(&rows, self.out),
+            BatchPart::Bundle(bundle) => crate::encode(&bundle, self.out),
+            _ => {}
         }
+        self.close_op(op);
+        self.note(part, false);
+    }
+}
+
+/// Whether the size of the condition fits in a write's tag. A version always does.
+#[inline(always)]
+fn is_short(number: u32, expect: ExpectRef) -> bool {
+    assert!(number <= tag::NUMBER_MAX, "a batch's parts are limited");
+    let ExpectRef::Value(value) = expect else { return true };
+    // Its variant and its length take a byte each.
+    varint::len(number.into()) + 2 + value.len() <= tag::DETAIL_MAX
+}
+
+#[inline(never)]
+fn write_add(variant: u8, add: Add, out: &mut Vec<u8>) {
+    out.extend_from_slice(AddHead { variant, delta: add.delta.into() }.as_bytes());
+    if add.is_bounded() {
+        (add.floor, add.ceiling).write(out);
     }
 }
 
