@@ -33,7 +33,7 @@ impl<C> TxnLeader<C> {
     /// Call this once the leader has applied an entry of its own `term`. It then has every
     /// transaction record that an earlier leader could have made, and takes over resolving them.
     pub fn new(term: Term, cx: &mut TxnContext<C>) -> Self {
-        let mut resolver = Resolver::default();
+        let mut resolver = Resolver::new(term);
         for attempt in cx.state.recorded() {
             rare!("a new leader took over a record");
             resolver.start(attempt, cx);

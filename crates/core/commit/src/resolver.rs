@@ -10,14 +10,15 @@
 //! original. Home resolves such a record itself only if that takes too long.
 //!
 //! A Forget's range has only attempts that we have seen to the end. So it never covers a record that a participant
-//! still needs, nor a remote Decide whose result we do not know.
+//! still needs, nor a remote Decide whose result we do not know. A coordinator numbers the attempts of all its sessions in
+//! one sequence, so a range may also span the numbers that went to its other sessions.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
-use kore_model::{Instant, RaftGroupId};
+use kore_model::{Instant, RaftGroupId, Term};
 use kore_partition::{
     Ack, Attempt, Decision, ForgetCommand, PartResults, Participant, RaftGroupCommand, TxnRecord,
     Unordered, rare,
@@ -45,6 +46,8 @@ const TAKEOVER_PERIOD: Duration = Duration::from_millis(1500);
 /// The second phase of two-phase commit, for all of a leader's decided attempts.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Resolver {
+    /// Our own.
+    term: Term,
     pub watermarks: Watermarks,
     /// The records that wait for watermarks, each until a deadline, in the order in which they were made.
     watched: VecDeque<(Attempt, Instant, TxnRecord)>,
@@ -70,6 +73,10 @@ struct Round {
 }
 
 impl Resolver {
+    pub fn new(term: Term) -> Self {
+        Self { term, ..Self::default() }
+    }
+
     /// Starts the next round for the attempt, if it has a record.
     pub fn start<C>(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         let Some(record) = cx.state.record(attempt) else { return };
@@ -212,7 +219,11 @@ impl Resolver {
         }
         self.next_forget = cx.now + FORGET_PERIOD;
         self.finished.sort_unstable_by_key(|it| it.sequence);
-        let mut runs: Vec<_> = runs_of(&self.finished).collect();
+        // A remote attempt's term is its home's. Its record is there too, so no later leader of ours takes it over.
+        let is_ours = |it: Attempt| {
+            it.coordinator() == cx.state.id() && (it.is_remote() || it.term == self.term)
+        };
+        let mut runs = runs_of(&self.finished, is_ours);
         self.finished.clear();
         runs.sort_by_key(|run| run.first.home);
         for runs in runs.chunk_by(|one, next| one.first.home == next.first.home) {
@@ -302,16 +313,62 @@ fn send_resolve<C>(
     );
 }
 
-/// The ranges that have exactly these attempts.
-fn runs_of(attempts: &[Attempt]) -> impl Iterator<Item = ForgetCommand> {
-    let follows =
-        |one: &Attempt, next: &Attempt| *next == Attempt { sequence: one.sequence + 1, ..*one };
-    let runs = attempts.chunk_by(follows);
-    runs.map(|run| ForgetCommand { first: run[0], below: run[run.len() - 1].sequence + 1 })
+/// The ranges that have exactly these attempts, which are in the order of their numbers. No two attempts for which
+/// `is_ours` holds share a number, whatever their sessions.
+fn runs_of(attempts: &[Attempt], is_ours: impl Fn(Attempt) -> bool) -> Vec<ForgetCommand> {
+    let share_session = |one: Attempt, other| Attempt { sequence: one.sequence, ..other } == one;
+    let follows = |&one: &Attempt, &next: &Attempt| {
+        next.sequence == one.sequence + 1
+            && (is_ours(one) && is_ours(next) || share_session(one, next))
+    };
+    let mut runs = Vec::<ForgetCommand>::new();
+    for consecutive in attempts.chunk_by(follows) {
+        let earlier = runs.len();
+        for &attempt in consecutive {
+            match runs[earlier..].iter_mut().find(|run| share_session(run.first, attempt)) {
+                Some(run) => run.below = attempt.sequence + 1,
+                None => runs.push(ForgetCommand::only(attempt)),
+            }
+        }
+    }
+    runs
 }
 
 fn log_forgets<C>(runs: &[ForgetCommand], cx: &mut TxnContext<C>) {
     for run in runs {
         run.write(cx.host.log(CommandKind::Forget, TimeCheck::default()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_partition::SessionId;
+
+    use super::*;
+
+    const US: RaftGroupId = RaftGroupId(1);
+
+    fn attempt(home: u32, session: SessionId, sequence: u64) -> Attempt {
+        Attempt { home: RaftGroupId(home), term: Term(1), session, sequence }
+    }
+
+    fn ranges(attempts: &[Attempt]) -> Vec<(u32, u64, u64)> {
+        let runs = runs_of(attempts, |it| it.coordinator() == US);
+        runs.iter().map(|run| (run.first.home.0, run.first.sequence, run.below)).collect()
+    }
+
+    #[test]
+    fn a_range_spans_the_numbers_of_our_other_sessions_and_no_unfinished_one() {
+        let own = |sequence| attempt(1, SessionId::HOME, sequence);
+        let remote = |sequence| attempt(0, SessionId::first(US), sequence);
+        let finished = [own(1), remote(2), own(3), remote(4), own(6), remote(7)];
+        assert_eq!(ranges(&finished), [(1, 1, 4), (0, 2, 5), (1, 6, 7), (0, 7, 8)]);
+    }
+
+    #[test]
+    fn another_coordinators_attempt_does_not_fill_a_gap_between_ours() {
+        let own = |sequence| attempt(1, SessionId::HOME, sequence);
+        let taken_over = attempt(1, SessionId::first(RaftGroupId(2)), 2);
+        assert_eq!(ranges(&[own(1), taken_over, own(3)]), [(1, 1, 2), (1, 2, 3), (1, 3, 4)]);
     }
 }
