@@ -78,6 +78,8 @@ kore_partition::codec_enums! {
 /// driver can route it undecoded. The body is a [`PeerMessage`], as postcard encodes it, unless it is a
 /// [letter](crate::letter).
 const HEADER_BYTES: usize = 8;
+/// The number of [`PeerMessage::Replica`].
+const REPLICA_TAG: u8 = 0;
 const CONTROL_GROUP: u32 = u32::MAX;
 
 impl PeerMessage {
@@ -219,6 +221,7 @@ impl Envelope {
 
     /// The epochs that the sender has accepted. A driver delivers the envelope only once it has saved
     /// those of its peers, or later ones. It may drop it meanwhile.
+    #[inline(always)]
     pub fn holder_epochs(&self) -> impl Iterator<Item = (NodeId, Epoch)> {
         let holders = match &self.body {
             PeerMessage::Replica(message::Message::RecoveryResponse(it)) => &it.holders[..],
@@ -241,16 +244,26 @@ impl Envelope {
     #[inline]
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Corrupt> {
         let (group, encoded) = Self::take_encoded(bytes)?;
-        Self::read(group, encoded)
+        Self::read_then(group, encoded, |envelope| envelope)
     }
 
-    /// Decodes an envelope from [`Self::take_encoded`].
-    #[inline]
-    pub(crate) fn read(group: GroupId, encoded: &[u8]) -> Result<Self, Corrupt> {
-        match Reader(&encoded[HEADER_BYTES..]).read() {
-            Some(body) => Ok(Self { group, body }),
-            None => Err(Corrupt::new("an envelope is malformed")),
-        }
+    /// Decodes an envelope from [`Self::take_encoded`], and passes it on. If `then` is inlined, each of Raft's
+    /// common messages goes straight to its handler, and is never moved as an enum.
+    #[inline(always)]
+    pub(crate) fn read_then<R>(
+        group: GroupId,
+        encoded: &[u8],
+        mut then: impl FnMut(Self) -> R,
+    ) -> Result<R, Corrupt> {
+        let taken = match encoded[HEADER_BYTES..] {
+            [REPLICA_TAG, ref rest @ ..] => message::Message::read_then(
+                &mut Reader(rest),
+                #[inline(always)]
+                |message| then(Self { group, body: message.into() }),
+            ),
+            ref other => Reader(other).read().map(|body| then(Self { group, body })),
+        };
+        taken.ok_or_else(|| Corrupt::new("an envelope is malformed"))
     }
 
     /// Whether it passes between two replicas of a group, as entries do.
@@ -260,7 +273,7 @@ impl Envelope {
 
     /// The same, of an envelope from [`Self::take_encoded`].
     pub fn is_encoded_between_replicas(encoded: &[u8]) -> bool {
-        encoded.get(HEADER_BYTES) == Some(&0)
+        encoded.get(HEADER_BYTES) == Some(&REPLICA_TAG)
     }
 
     /// Like [`Self::take`], but returns the envelope still encoded, with its group.

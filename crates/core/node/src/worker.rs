@@ -202,18 +202,28 @@ impl Worker {
                 taken.ok_or_else(|| Corrupt::new("a letter is malformed"))?;
                 continue;
             }
-            let envelope = Envelope::read(group, encoded)?;
-            if envelope.holder_epochs().next().is_some() && !admits(&envelope) {
-                continue;
-            }
-            match (&mut self.role, envelope.group) {
-                (Role::Shard(shard), GroupId::Data(id)) => {
-                    shard.receive(from, id, envelope.body, cx)
-                }
-                (Role::System(system), GroupId::Control) => {
-                    system.step(Input::Peer { from, envelope }, cx)
-                }
-                _ => return Err(Corrupt::new("an envelope reached the wrong kind of worker")),
+            let taken = Envelope::read_then(
+                group,
+                encoded,
+                #[inline(always)]
+                |envelope| {
+                    if envelope.holder_epochs().next().is_some() && !admits(&envelope) {
+                        return true;
+                    }
+                    match (&mut self.role, group) {
+                        (Role::Shard(shard), GroupId::Data(id)) => {
+                            shard.receive(from, id, envelope.body, cx)
+                        }
+                        (Role::System(system), GroupId::Control) => {
+                            system.step(Input::Peer { from, envelope }, cx)
+                        }
+                        _ => return false,
+                    }
+                    true
+                },
+            );
+            if !taken? {
+                return Err(Corrupt::new("an envelope reached the wrong kind of worker"));
             }
         }
         Ok(count)

@@ -11,7 +11,7 @@ use kore_time::{Confirm, Leap};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collection, CommitTime, PackedReceipt, PartResults, Participants, SnapshotCommand, SubBatch,
+    Collection, CommitTime, Decide, PackedReceipt, PartResults, SnapshotCommand, SubBatch,
 };
 
 /// Identifies one try at committing a batch. Only the leader that `home` had in `term` can decide
@@ -152,18 +152,6 @@ pub enum RaftGroupCommand {
         decision: Decision,
         committed: CommitTime,
     },
-}
-
-/// The command that decides a batch at its home.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Decide {
-    pub attempt: Attempt,
-    pub priority: Priority,
-    pub sub_batch: SubBatch,
-    /// The participants' votes combined: all their results, or the first reason to abort.
-    pub votes: Result<PartResults, AbortReason>,
-    /// The Raft groups that hold an intent for the attempt.
-    pub participants: Participants,
 }
 
 /// What home tells a participant to do with its intent.

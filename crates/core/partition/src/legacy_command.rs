@@ -4,12 +4,25 @@
 //! the flat form. The conversion loses nothing that applying depends on, so such a log replays as it did.
 
 use itertools::Itertools;
-use kore_model::RaftGroupId;
+use kore_model::{AbortReason, RaftGroupId};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Decide, DecideCommand, ForgetCommand, PartResults, PrepareCommand, Priority,
+    Attempt, DecideCommand, ForgetCommand, PartResults, Participants, PrepareCommand, Priority,
     RaftGroupCommand, ResolveCommand, SubBatch, Voter,
 };
+
+/// A [`DecideCommand`], as earlier releases logged it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Decide {
+    pub attempt: Attempt,
+    pub priority: Priority,
+    pub sub_batch: SubBatch,
+    /// The participants' votes combined: all their results, or the first reason to abort.
+    pub votes: Result<PartResults, AbortReason>,
+    /// The Raft groups that hold an intent for the attempt.
+    pub participants: Participants,
+}
 
 impl RaftGroupCommand {
     /// Appends the command's flat form, and returns whether it has one.

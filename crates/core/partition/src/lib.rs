@@ -68,9 +68,7 @@ mod unsettled;
 
 pub use checkpoint::{CheckpointLoader, CheckpointSlice, item_sizes, without_term_history};
 pub use checkpoint_segments::{CHECKPOINT_SEGMENTS_MAX, CheckpointSegments};
-pub use command::{
-    ApplyPosition, Attempt, Decide, Decision, Priority, RaftGroupCommand, SessionId,
-};
+pub use command::{ApplyPosition, Attempt, Decision, Priority, RaftGroupCommand, SessionId};
 pub use defragment::{DefragmentCursor, DefragmentStep, Occupancy};
 pub use entry::{ApplyRole, EntryBuilder, restore_point_in};
 pub use epoch::{EpochStart, epoch, first_term};
@@ -80,6 +78,7 @@ pub use flat::{
 };
 pub use kore_model::Collection;
 pub use kore_time::{TimeBasis, TimeBounds};
+pub use legacy_command::Decide;
 pub use local_read::{LocalRead, ReadTime};
 pub use output::{Ack, ApplyOutput, DecideResult, Unfinished, Vote};
 pub use packed_receipt::PackedReceipt;

@@ -422,7 +422,7 @@ impl Shard {
     }
 
     /// Handles a letter for the leader of the group `id`. Returns `None` if it is malformed.
-    #[inline(never)]
+    #[inline(always)]
     pub fn receive_letter(
         &mut self,
         from: NodeId,
@@ -443,10 +443,15 @@ impl Shard {
             self.count_reads(cx);
         }
         let mut taken = Some(());
-        self.replicas.visit(id, |replica| {
-            taken = replica.admit_letter(source, letter, cx);
-            !replica.is_ready && replica.leadership.state.as_ref().is_none_or(|it| it.has_work())
-        });
+        self.replicas.visit(
+            id,
+            #[inline(always)]
+            |replica| {
+                taken = replica.admit_letter(source, letter, cx);
+                !replica.is_ready
+                    && replica.leadership.state.as_ref().is_none_or(|it| it.has_work())
+            },
+        );
         taken
     }
 

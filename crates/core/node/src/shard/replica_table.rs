@@ -96,7 +96,7 @@ impl ReplicaTable {
 
     /// Visits the Raft group's replica, if there is one, and marks it as ready if `visit` returns
     /// true.
-    #[inline]
+    #[inline(always)]
     pub fn visit(&mut self, id: RaftGroupId, visit: impl FnOnce(&mut RaftGroupReplica) -> bool) {
         let RaftGroupSlot::Present(at) = self.slot(id) else { return };
         let replica = &mut self.replicas[at as usize];
