@@ -78,7 +78,7 @@ impl RaftGroupState {
             if !self.dropped.contains(&Collection::Stream(stream)) {
                 let key = change.routing_key.as_ref().unwrap_or(&change.key);
                 let log = EventLogId { stream, partition: self.layout.partition_of_key(key) };
-                self.publish(log, || change.into(), out);
+                self.publish(log, change.into(), out);
             }
         }
     }

@@ -265,8 +265,7 @@ impl RaftGroupState {
     #[inline(never)]
     fn apply_event(&mut self, op: Op, buffer: &Bytes, out: &mut Outputs) -> EventOffset {
         let (log, partition, event) = op.event(self.id);
-        let make = || event.to_shared(buffer);
-        EventOffset { partition, offset: self.publish(log, make, out) }
+        EventOffset { partition, offset: self.publish(log, event.to_shared(buffer), out) }
     }
 
     /// Applies what is neither a write nor an event. It breaks if a step leaves staged rows to publish.

@@ -367,16 +367,9 @@ impl RaftGroupState {
     }
 
     #[inline(always)]
-    pub(crate) fn publish(
-        &mut self,
-        log: EventLogId,
-        event: impl FnOnce() -> Event,
-        out: &mut Outputs,
-    ) -> Offset {
+    pub(crate) fn publish(&mut self, log: EventLogId, event: Event, out: &mut Outputs) -> Offset {
         let (offset, time) = self.take_offsets(log, 1);
-        // With room made first, the event is written straight into its place.
-        out.reserve(1);
-        out.push(ApplyOutput::Published { log, offset, time, event: event() });
+        out.push(ApplyOutput::Published { log, offset, time, event });
         offset
     }
 

@@ -37,9 +37,13 @@ pub(crate) enum ReadCommand<'a> {
     Forget(ForgetCommand),
 }
 
-/// Where a Prepare of one row has searched the locks and the index. Its Resolve will search there too.
+/// Where a Prepare of one row has searched. Its Resolve will search there too.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Footprint([ProbeAddress; 2]);
+pub(crate) struct Footprint {
+    lock: ProbeAddress,
+    row: ProbeAddress,
+    request_id: Option<ProbeAddress>,
+}
 
 impl RaftGroupState {
     /// Decodes the next flat commands into `run`, prefetches what they will read, and returns the
@@ -91,7 +95,11 @@ impl RaftGroupState {
             let (intent, footprint) = self.intents.with_footprint(id);
             intent.sub_batch.prefetch();
             match footprint {
-                Some(Footprint(addresses)) => addresses.iter().for_each(|it| it.prefetch()),
+                Some(Footprint { lock, row, request_id }) => {
+                    lock.prefetch();
+                    row.prefetch();
+                    request_id.iter().for_each(|it| it.prefetch());
+                }
                 None => others.push(&intent.sub_batch),
             }
         }
@@ -122,11 +130,11 @@ impl RaftGroupState {
         rows: &mut Rows<'a>,
     ) -> Option<Footprint> {
         // Most sub-batches have one. A larger one soon has the whole table in the cache.
-        let mut lock = sub_batch.first_lock_target().map(|it| self.intents.prefetch_lock(it));
-        if let Some((digest, is_generated)) = sub_batch.id_digest() {
-            self.request_ids.prefetch(digest, is_generated);
-            lock = None;
-        }
+        let lock = sub_batch.first_lock_target().map(|it| self.intents.prefetch_lock(it));
+        let request_id = sub_batch.id_digest().and_then(
+            #[inline(always)]
+            |(digest, is_generated)| self.request_ids.prefetch(digest, is_generated),
+        );
         if sub_batch.kinds() == Kinds::EVENT {
             return None;
         }
@@ -138,7 +146,7 @@ impl RaftGroupState {
             rows.try_push(self.prefetch_row_index(op.key())?).ok()?;
         }
         let [only] = rows[first..] else { return None };
-        Some(Footprint([lock?, only.address()]))
+        Some(Footprint { lock: lock?, row: only.address(), request_id })
     }
 
     #[inline(always)]

@@ -181,7 +181,8 @@ mod tests {
     use super::*;
 
     fn any_result() -> impl Strategy<Value = PartResult> {
-        let number = prop_oneof![0..6u64, any::<u64>()];
+        let any_size = (any::<u64>(), 0..64_u32).prop_map(|(bits, shift)| bits >> shift);
+        let number = prop_oneof![0..6u64, any_size];
         (0..8, number).prop_map(|(kind, number)| {
             let (version, partition) = (Version(number), StreamPartition(number as u32));
             let row = Row { value: "paid".into(), version, expires: None };

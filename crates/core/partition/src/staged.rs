@@ -112,7 +112,7 @@ impl RaftGroupState {
             self.tables.get_mut(&table).expect("it has the row").delete(bytes);
             step.bytes += row.value.len() + ROW_BYTES;
             for event in decode_staged(&row.value).flatten() {
-                self.publish(rows.log, || event, out);
+                self.publish(rows.log, event, out);
                 step.events += 1;
             }
             out.push(ApplyOutput::RecordBatchEnded);

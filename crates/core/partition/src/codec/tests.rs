@@ -18,9 +18,11 @@ fn compare<'a, T: Codec<'a> + Debug + Deserialize<'a> + Serialize>(bytes: &'a [u
     let derived = derived.derived::<T>().map(|value| (value, derived));
     assert_eq!(format!("{ours:?}"), format!("{derived:?}"));
     if let Some((value, _)) = ours {
-        let mut written = Vec::new();
-        value.write(&mut written);
-        assert_eq!(written, postcard::to_stdvec(&value).unwrap());
+        // A number is written another way if the buffer is nearly full.
+        for mut written in [Vec::new(), Vec::with_capacity(64)] {
+            value.write(&mut written);
+            assert_eq!(written, postcard::to_stdvec(&value).unwrap());
+        }
     }
 }
 

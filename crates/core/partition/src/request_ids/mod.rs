@@ -27,7 +27,7 @@ use self::buckets::Buckets;
 use self::saving::SegmentContents;
 pub(crate) use self::saving::{OutcomeRun, RequestIdDelta};
 use crate::first_sends::FirstSends;
-use crate::hash_index::{HashIndex, KeyHash};
+use crate::hash_index::{HashIndex, KeyHash, ProbeAddress};
 use crate::prefetch::prefetch_bytes;
 use crate::{IdLifetime, RequestIdPart, TimeBounds};
 
@@ -308,17 +308,15 @@ impl RequestIds {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, digest: &Digest, is_generated: bool) {
+    pub fn prefetch(&self, digest: &Digest, is_generated: bool) -> Option<ProbeAddress> {
+        let key = u128::from_ne_bytes(*digest);
         if !is_generated {
-            self.chosen.prefetch(self.chosen.hash(u128::from_ne_bytes(*digest)));
-            return;
+            return Some(self.chosen.prefetch(self.chosen.hash(key)).address());
         }
         let created = GeneratedId(u128::from_be_bytes(*digest)).created();
-        if let Some(TimeBucket { index, .. }) =
-            self.buckets.get(&BucketKey::after(self.window_end(created)))
-        {
-            index.prefetch(index.hash(u128::from_ne_bytes(*digest)));
-        }
+        let TimeBucket { index, .. } =
+            self.buckets.get(&BucketKey::after(self.window_end(created)))?;
+        Some(index.prefetch(index.hash(key)).address())
     }
 
     /// `outcome` is [packed](pack).
