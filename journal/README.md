@@ -112,7 +112,7 @@ Read these five first:
 | [fewer-shards](fewer-shards.md) | How many shards and Raft groups suit the lean commit path? | Nodes on one host share three cores in four. There are still 48 groups. | Stands. `period-by-load` changes both on small hosts. |
 | [guided-build](guided-build.md) | How is the binary that users install built? | Twice, with a profile of the benchmarks in between. | Stands. |
 | [the-meter](the-meter.md) | How is the cost of an update measured on a busy machine? | By counting instructions, stage by stage. | Stands. |
-| [lean-commit](lean-commit.md) | How did an update come to cost 60,000 instructions in place of 126,000? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |
+| [lean-commit](lean-commit.md) | How did an update come to cost 55,000 instructions in place of 126,000? | One path, whose sub-batches, commands and letters are read in place. It has each step's gain. | Stands. |
 | [flat-sub-batches](flat-sub-batches.md) | How does a replica read a sub-batch cheaply, with no larger log? | In place, as operations with fixed heads. The fingerprint stays. | Stands. |
 | [one-pass-sweep](one-pass-sweep.md) | What does it cost to expire a row? | One pass, which hashes and decodes no row. | Stands. |
 | [apply-path](apply-path.md) | What is left of the cost of applying, and what removes it? | Commands are read in place, a Prepare is looked at once, and intents and locks are prefetched too. | Its formats and maps gave way to [flat-commands](flat-commands.md). |

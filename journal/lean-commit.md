@@ -75,30 +75,66 @@ Wrong guesses:
 - *One codegen unit would inline more.* For five core crates it saved 470 instructions of 59,900, and no time beside the others above. It was not kept.
 - Moving later expiries one by one, and appending a long varint as one word, each saved nothing.
 
+### Commands that are read once, and fewer copies
+
+Each count on the right is one build, on top of the one before it. Two rows of one build are told apart by the functions that they changed.
+
+| step | instructions saved | leaves |
+|---|--:|--:|
+| before these steps | | 60,250 |
+| a probe of the index never wraps round | 170 | 60,080 |
+| **a run of commands is decoded once,** for its prefetch and its application. An intent is built in its slot, and keeps where its Prepare searched, so a Resolve's prefetch hashes nothing | 2,100 | |
+| a leader's three results each have an entry point, into which its closures are inlined | 330 | 57,650 |
+| a new row and a replaced one are stored apart; short varints; the newest bucket of request IDs is out of the map | 510 | 57,140 |
+| a sole lock is probed once, rare branches are [hinted](../crates/core/model/src/hint.rs), and a job's plan is boxed | 1,310 | 55,830 |
+| the writer joins a condition to its write by looking ahead, and patches each head once | 260 | |
+| a Forget's range [spans a coordinator's other sessions](watermarks.md), which also saves 18 bytes of log | 340 | 55,240 |
+| Raft's common messages and letters go straight to their handlers | 150 | 55,090 |
+| a Prepare keeps where it searched for its request ID too | 590 with a chosen ID, and -50 without | |
+
+The steps up to the writer left the simulator's trace hash as it was, in 30 plain seeds and 30 mixed ones. Only the Forget changes what is logged.
+A build of the same code beside other changes had 54,840, so the compiler's choices move a count by a few hundred.
+
+The same work found that a put prefetched the free slot that it had just taken. It now prefetches the next.
+
+Tried, and not kept:
+
+| option | instructions saved | why not |
+|---|--:|---|
+| tables in a sorted vector, in place of a tree | 0 | A lookup takes 20 either way. |
+| an entry point for a published event, as for a leader's results | 0 | |
+| fat LTO with one codegen unit | 1,000 | Every optimised build takes longer, and a guided build inlines by its profile anyway. |
+| `panic = "abort"` | 1,270 | The simulator and the client library catch panics. |
+| followers take a record's checksum from their leader. Not built | about 900, by the profile | One wrong checksum would damage all three logs. |
+| MurmurHash2 of our own, four words at a time. Not built | about 500, by arithmetic | Its chain of multiplications would take as long. |
+
+Wrong guess: *these steps would save 10,000.* Again they saved half. A probe's loop fell from 12 instructions to 7, and most of that came back as spills in its callers.
+
 ## Where it stands
 
-**The aim was 50,000 with 48 groups, and it is missed.** The aim of at most a fifth more for a hot balance or a chosen ID is met.
+**The aim was 50,000 with 48 groups, and it is missed.** The aim of at most a fifth more for a hot balance or a chosen ID is met, with 16% and 18%.
 
 | flags | before | after | misses of the instruction cache | bytes logged |
 |---|--:|--:|---|--:|
-| none: 48 groups | 125,600 | 60,000 | 4,080 to 1,860 | 2,670 to 2,624 |
-| `--raft-groups 18` | 116,000 | 54,100 | 3,240 to 1,430 | 2,581 |
-| `--hot-balance` | 143,000 | 69,400 | 5,110 to 2,410 | 2,794 |
-| `--chosen-id` | 137,500 | 70,200 | 4,480 to 2,220 | 2,787 |
+| none: 48 groups | 125,600 | 54,900 | 4,080 to 1,620 | 2,670 to 2,606 |
+| `--raft-groups 18` | 116,000 | 49,400 | 3,240 to 1,220 | 2,568 |
+| `--hot-balance` | 143,000 | 63,800 | 5,110 to 2,080 | 2,777 |
+| `--chosen-id` | 137,500 | 64,800 | 4,480 to 2,000 | 2,769 |
 
-The last three counts before are of `aee78dda`, whose first row was 124,700. Misses of the last cache are 620, and were 632 before the steps for rows and locks.
+The last three counts before are of `aee78dda`, whose first row was 124,700. Misses of the last cache are 626, and the last steps left them as they were.
 
 | stage | before | after | the spike's lane |
 |---|--:|--:|--:|
-| plan | 11,300 | 7,100 | 5,200 |
-| admission, letters and what leaders do | 39,900 | 13,400 | 10,300 |
-| apply, on three replicas | 57,000 | 27,200 | 18,700 |
+| plan | 11,300 | 6,800 | 5,200 |
+| admission, letters and what leaders do | 39,900 | 12,400 | 10,300 |
+| apply, on three replicas | 57,000 | 23,300 | 18,700 |
 | get and ReadIndex | 2,900 | 2,200 | 2,500 |
-| expiry | 6,000 | 2,300 | 2,800 |
-| Raft, the log and ticks | 8,400 | 7,800 | 8,500 |
+| expiry | 6,000 | 2,200 | 2,800 |
+| Raft, the log and ticks | 8,400 | 8,000 | 8,500 |
 
 The last row's profile now includes decoding Raft's messages, which was counted with the letters.
 Most of the gap to the lane is in applying. The lane assumed that a sub-batch has only puts.
+The profiles showed no further step that is worth more than about 500, apart from the prefetches, which save more time than they cost.
 
 ## Looked at, and left
 
@@ -108,5 +144,4 @@ Most of the gap to the lane is in applying. The lane assumed that a sub-batch ha
 - **The rest of Raft and the log,** which is 6,900 without ticks. The records' checksums are 1,400 of that, and copies of payloads about 1,000, with most of its cache misses.
   A follower would copy once less if its entries were slices of the log's chunk. But an intent that lingers would then keep every group's entries of that iteration in memory.
 - **The planner.** Writing the sub-batches takes 2,500, the fingerprint 1,500 and finding the groups 1,500. No line of those takes more than about 300, and the fingerprint's bytes are a format.
-- **Reading each command once,** for its prefetch and its application both. By the profile that would save about 700.
 - **A better guess at the size of a run of envelopes,** which counted the runs that were closed when full. It saved nothing.

@@ -15,6 +15,10 @@ Two of an update's letters were Acks, which said only that a Resolve had been ap
 | The log that went back repeats a term. | | A leader is known by its term and the instant at which it began. |
 | One stuck intent, or no later Vote, holds a watermark back. | The coordinator asked for the watermark after 30 ms, and resent after 300. That took two more kinds of letter. | The coordinator times how long a watermark takes to pass one of its votes. Over 125 ms, its Resolves ask for Acks from the start, as they always did. |
 
+A coordinator numbers its own attempts and those for hot homes in one sequence. So at first each change of session ended a run, and the main job logged 0.4 Forgets for an update.
+Now consecutive numbers that have all finished give one range to each of their sessions. The numbers in between went to the coordinator's other sessions, so they name no record.
+That holds only of its own attempts: one that it has taken over from another coordinator, or from an earlier term, still ends a run.
+
 ## The price
 
 - A record lives until the slowest of its participants next votes for the same coordinator, and waits behind older records. That is at most 250 ms before it asks.
