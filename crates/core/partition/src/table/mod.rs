@@ -359,8 +359,8 @@ impl Table {
     fn insert_under_snapshot(&mut self, row: RowRef) -> SlotId {
         let mut old = self.old_rows.take().expect("the caller has checked that");
         let before = self.locate(self.index.hash_bytes(row.key), row.key).1;
-        old.save(row.key, self.layout, before.map(|(_, row, size)| (row, size)));
-        let slot_before = before.map(|(slot_id, ..)| slot_id);
+        old.save(row.key, self.layout, before.map(|(_, it)| (RowRef::unpack(it), it.len())));
+        let slot_before = before.map(|(slot_id, _)| slot_id);
         let slot_id = self.insert(row);
         if let Some(slot_id) = slot_before {
             old.save_slot(slot_id.number(), self.layout, Some(row.key));
