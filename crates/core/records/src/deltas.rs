@@ -234,12 +234,39 @@ mod tests {
     use super::*;
     use crate::{Compacted, Record, encode_compacted};
 
+    const SALT: u32 = 0x5a17_0a5e;
+
+    /// A run of one event at offset 7.
+    fn run(salt: u32) -> Vec<u8> {
+        let (mut batch, mut run) = (Vec::new(), Vec::new());
+        crate::encode(Offset(7), Timestamp(5), &[Event::new("merchant", "paid")], &mut batch);
+        write_deltas([&batch[..]], salt, &mut run).map(|()| run).unwrap()
+    }
+
+    fn salvaged(run: &[u8], first: u64) -> usize {
+        salvage_deltas(run, Offset(first)..Offset(first + 1), SALT, &mut Vec::new()).len()
+    }
+
+    #[test]
+    fn a_run_is_salvaged_only_for_its_own_offsets() {
+        assert_eq!([6, 7, 8].map(|first| salvaged(&run(SALT), first)), [0, 1, 0]);
+    }
+
+    #[test]
+    fn neither_a_forged_run_nor_a_forged_record_batch_in_a_true_run_is_salvaged() {
+        let mut forged = run(0);
+        assert_eq!(salvaged(&forged, 7), 0);
+        let template_at = forged.len() - TEMPLATE_BYTES;
+        forged[template_at..].copy_from_slice(&run(SALT)[template_at..]);
+        assert_eq!(salvaged(&forged, 7), 0);
+    }
+
     #[test]
     fn a_compacted_record_batch_has_no_deltas() {
         let (time, mut bytes) = (Timestamp(5), Vec::new());
         let compacted = Compacted { clean_to: Offset(9), is_purged: false, tombstones_since: None };
         let record = Record { offset: Offset(0), time, event: Event::new("key", "value") };
         encode_compacted(Offset(0)..Offset(1), time, compacted, &[record], &mut bytes);
-        assert_eq!(write_deltas([&bytes[..]], 7, &mut Vec::new()), None);
+        assert_eq!(write_deltas([&bytes[..]], SALT, &mut Vec::new()), None);
     }
 }

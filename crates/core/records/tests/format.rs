@@ -130,31 +130,16 @@ fn encoded_run(run: &[(Vec<Event>, u64)]) -> Vec<Vec<u8>> {
     }))
 }
 
-fn deltas_of(batches: &[Vec<u8>], salt: u32) -> Vec<u8> {
+fn deltas_of(batches: &[Vec<u8>]) -> Vec<u8> {
     let mut deltas = Vec::new();
-    write_deltas(batches.iter().map(|it| &it[..]), salt, &mut deltas).unwrap();
+    write_deltas(batches.iter().map(|it| &it[..]), SALT, &mut deltas).unwrap();
     deltas
 }
 
-fn salvaged(deltas: &[u8], first: u64, count: usize) -> Vec<Vec<u8>> {
-    let (offsets, mut out) = (Offset(first)..Offset(first + count as u64), Vec::new());
+fn salvaged(deltas: &[u8], count: usize) -> Vec<Vec<u8>> {
+    let (offsets, mut out) = (Offset(7)..Offset(7 + count as u64), Vec::new());
     let found = salvage_deltas(deltas, offsets, SALT, &mut out);
     Vec::from_iter(found.iter().map(|&(at, batch)| out[at..at + batch.len].to_vec()))
-}
-
-#[test]
-fn no_deltas_are_salvaged_that_were_written_for_other_offsets_or_without_the_salt() {
-    let batches = encoded_run(&vec![(vec![Event::new("merchant", "paid")], 5); 3]);
-    let deltas = deltas_of(&batches, SALT);
-    assert_eq!(salvaged(&deltas, 7, 3), batches);
-    assert!(salvaged(&deltas, 8, 3).is_empty());
-
-    // A producer can forge a whole run. It can also put a record batch where a damaged size points.
-    let mut forged = deltas_of(&batches, 0);
-    assert!(salvaged(&forged, 7, 3).is_empty());
-    let salt_at = forged.len() - size_of_val(&SALT);
-    forged[salt_at..].copy_from_slice(&deltas[salt_at..]);
-    assert!(salvaged(&forged, 7, 3).is_empty());
 }
 
 proptest! {
@@ -165,16 +150,17 @@ proptest! {
         damage in prop_oneof![vec(any::<u8>(), 1..3), vec(any::<u8>(), 1..3000), vec(Just(0), 1..3000)],
     ) {
         let batches = encoded_run(&run);
-        let mut deltas = deltas_of(&batches, SALT);
+        let mut deltas = deltas_of(&batches);
         let start = at.index(deltas.len());
         let end = deltas.len().min(start + damage.len());
         deltas[start..end].copy_from_slice(&damage[..end - start]);
-        let found = salvaged(&deltas, 7, run.iter().map(|it| it.0.len()).sum());
+        let found = salvaged(&deltas, run.iter().map(|it| it.0.len()).sum());
 
-        let sizes = Vec::from_iter((1..=batches.len()).map(|it| deltas_of(&batches[..it], SALT).len()));
-        let template = sizes[0] - (deltas_of(&[&batches[..1], &batches[..1]].concat(), SALT).len() - sizes[0]);
-        let ends = sizes.iter().map(|size| size - template / 2);
-        let (mut from, mut found) = (template / 2, &found[..]);
+        // Each prefix of the run has both templates too.
+        let size_of = |batches: &[Vec<u8>]| deltas_of(batches).len();
+        let template = size_of(&batches[..1]) - size_of(&vec![batches[0].clone(); 2]) / 2;
+        let ends = (1..=batches.len()).map(|count| size_of(&batches[..count]) - template);
+        let (mut from, mut found) = (template, &found[..]);
         for (batch, to) in batches.iter().zip(ends) {
             if found.first() == Some(batch) {
                 found = &found[1..];
@@ -192,7 +178,7 @@ proptest! {
         (at, flipped) in (any::<Index>(), 1..=u8::MAX),
     ) {
         let batches = encoded_run(&run);
-        let (mut deltas, mut read) = (deltas_of(&batches, SALT), Vec::new());
+        let (mut deltas, mut read) = (deltas_of(&batches), Vec::new());
         read_deltas(&deltas, Offset(7), &mut read).unwrap();
         prop_assert_eq!(&read, &batches.concat());
 
