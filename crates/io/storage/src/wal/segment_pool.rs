@@ -30,9 +30,9 @@ pub const DRAFT: &str = "wal/draft";
 /// The most trimmed segments that are kept for reuse. A trim frees several at once, while the log
 /// needs them one at a time.
 const RECYCLED_MAX: usize = 8;
-/// The newest of them is reused first, so that a steady log overwrites as few files as it can. One that
-/// is this many segments behind the end goes first, so that its old records do not stay for ever.
-const RECYCLED_AGE_MAX: u32 = 256;
+/// The newest of them is reused first, so that a steady log overwrites as few files as it can. Once in
+/// this many segments the oldest is, so that its old records do not stay for ever.
+const OLDEST_REUSED_EVERY: u32 = 256;
 
 /// For each segment, the digest of the last flush before it. A trim saves this in the manifest, so
 /// that a scan can start at that segment.
@@ -92,9 +92,8 @@ impl WalPreallocator {
         pool.poison_on_error(|| {
             let disk = &pool.disk;
             let trimmed = pool.trimmed()?;
-            let stale =
-                trimmed.first().filter(|&&it| listed_end.saturating_sub(it) > RECYCLED_AGE_MAX);
-            if let Some(&old) = stale.or(trimmed.last()) {
+            let oldest = trimmed.first().filter(|_| listed_end.is_multiple_of(OLDEST_REUSED_EVERY));
+            if let Some(&old) = oldest.or(trimmed.last()) {
                 disk.rename(&segment::path(old), SPARE)?;
                 let file = disk.open(SPARE)?;
                 file.resize(pool.segment_bytes)?;

@@ -2,7 +2,7 @@
 //! its past, whichever step a crash follows.
 
 use bytes::Bytes;
-use kore_storage::{MemoryDisk, Result, WalHealth};
+use kore_storage::{Disk, MemoryDisk, Result, WalHealth};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -141,6 +141,21 @@ fn a_steady_log_leaves_alone_the_segments_that_a_peak_left_for_reuse() {
     let untouched = |number| disk.files().iter().any(|(path, _)| *path == segment(number));
     assert!((0..4).all(untouched), "{:?}", disk.files());
     assert!(replay(&wal).ends_with(&flushed[flushed.len() - 10..]));
+}
+
+#[test]
+fn the_segments_that_a_peak_left_are_overwritten_one_at_a_time_and_far_apart() {
+    let (disk, mut flushed) = filled(100);
+    let (mut wal, mut idle, mut reused_at) = (open(&disk).unwrap(), 4, Vec::new());
+    for seed in 0..5000 {
+        wal.preallocator().trim(flushed[flushed.len() - 10].0).unwrap();
+        wal.preallocator().preallocate().unwrap();
+        flush(&mut wal, &[noise(seed, 600)], &mut flushed).unwrap();
+        let left = (0..4).filter(|&number| disk.open(&segment(number)).is_ok()).count();
+        reused_at.extend((left..std::mem::replace(&mut idle, left)).map(|_| wal.end() >> 32));
+    }
+    let are_apart = reused_at.windows(2).all(|it| it[1] - it[0] > 200);
+    assert!(reused_at.len() == 4 && are_apart, "{reused_at:?}");
 }
 
 #[test]
