@@ -103,7 +103,8 @@ Read these five first:
 | [disk-footprint](disk-footprint.md) | Why did only long runs stall? | Runs overflowed the host's disk cache. The log is now kept to 2 GiB, and checkpoints are smaller. | Stands. |
 | [background-writes](background-writes.md) | Why did p99 step up late in a run? | Files are freed in steps or reused, and checkpoints are written directly and paced, so that no flush of the log waits long. | Stands. |
 | [checkpoint-segments](checkpoint-segments.md) | How do checkpoints shed short-lived rows? | They go to segments that are dropped whole, and the few survivors are appended to a base. | Stands. |
-| [bytes-on-disk](bytes-on-disk.md) | Which of an update's bytes need not reach the disk? | What rows, request IDs and events repeat of their neighbours. Groups also take even turns at checkpoints, on a smaller ring of log. | Stands. |
+| [bytes-on-disk](bytes-on-disk.md) | Which of an update's bytes need not reach the disk? | What rows, request IDs and events repeat of their neighbours. Groups also take even turns at checkpoints, on a smaller ring of log. | Stands, but events now have deltas across record batches. |
+| [runs-read-from-both-ends](runs-read-from-both-ends.md) | Can events share a header, and damage still cost only what it touches? | Yes. Each record batch depends only on a template, which its run has at both ends. | Stands. |
 | [small-log](small-log.md) | How large should the log be? | A quarter of its limit, unless a replica or a backup is behind. | Stands. |
 | [memory-layout](memory-layout.md) | How do rows fit in 64 bytes of overhead? | Rows lie in pages by size class, behind an index of 8-byte entries. That measured 58 bytes a key. | Stands. |
 | [lean-state-machine](lean-state-machine.md) | What does applying a command cost, once groups are large? | Indexes grow a part at a time, rows are prefetched, and common parts are decoded by hand. | Stands. |

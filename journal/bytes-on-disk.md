@@ -81,7 +81,7 @@ The job's values begin with a label of 28 bytes, which has the run, a time and t
 Flushes and syncs took 0.55 to 0.68 µs for an event in all six runs, on a busy machine, so the difference in CPU was lost in the noise.
 
 **The last row is better, but it weakens a promise.** A flipped bit would cost a replica about 45 events, where a test holds it to one record batch. Compressed events already pay that, for 64 KiB.
-The commit "events: pack deltas across record batches", which is kept in the history, has it. The format is the same, so either build reads the other's files.
+The commit "events: pack deltas across record batches", which is kept in the history, has it. The format was the same, so either build read the other's files. [A later format](runs-read-from-both-ends.md) has that gain, and keeps the promise.
 
 **zstd is too slow for this.** At `--fast=1` it left 288 to 303 bytes of such events, at under 250 MB/s on a busy machine. That is over a microsecond for an event, on each replica.
 

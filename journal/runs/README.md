@@ -49,6 +49,7 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [promises-after-refusing-to-guess](promises-after-refusing-to-guess.md) | Do the promises hold under the rules of 0.3.0? | No run lost a write or answered wrongly. Of 43 runs, six failed on a starved machine, five by faults of the check, one by an early date and one by a stray signal. | A record. |
 | [first-timing-of-the-lean-path](first-timing-of-the-lean-path.md) | What did the lean commit path gain in full runs? | A third of the CPU, and 170,000 a second in memory. Nothing yet on the disk. | Measurements. |
 | [what-the-disk-bears](what-the-disk-bears.md) | Can the main job reach 160,000 a second on the VM's disk? | No. The disk stalls every 35 s once 8 GB of distinct bytes are written, with or without Kore. | Measurements. |
+| [every-byte-of-an-update](every-byte-of-an-update.md) | What are an update's 4,700 bytes, and which can go? | Three fifths are the log. Events lost 140, and the log cycles through fewer files. | Measurements. |
 | [forty-machines-with-budgets](forty-machines-with-budgets.md) | Do forty machines carry the job through three failures, with budgets and relays? | Not on hosts that took up to half of some nodes. No answer was wrong. | Measurements. |
 | [promises-with-upgrades](promises-with-upgrades.md) | Do the promises hold with upgrades by one command, and the new rows and locks? | Every run on real processes passed. Four simulated seeds failed, two of them for causes that are not known. | A record. |
 | [forty-machines-old-and-new](forty-machines-old-and-new.md) | Were the hosts worse, or the build? | The hosts. But the build failed more updates in a stall, and held readers back. |

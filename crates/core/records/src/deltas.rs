@@ -253,7 +253,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_a_forged_run_nor_a_forged_record_batch_in_a_true_run_is_salvaged() {
+    fn salvage_refuses_a_forged_run_and_a_forged_record_batch_in_a_true_run() {
         let mut forged = run(0);
         assert_eq!(salvaged(&forged, 7), 0);
         let template_at = forged.len() - TEMPLATE_BYTES;
