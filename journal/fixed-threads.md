@@ -85,6 +85,13 @@ These are transfers a second from `kore bench transfers`, in single runs of 2 s.
 The rule for pacing alone gave 2,883 for four clients. **The price is CPU at a middling load.** The main job at 20,000 a second now gives 2.1 / 5.7; 384, where it gave 6.6 / 11.7; 233.
 At 70,000 that rule gave 9.4 / 17; 116, against 10.0 / 22; 114 without. The other sections' figures are from before it.
 
+## A few clients with large batches
+
+**The shards are spread once long passes take half of their one thread's time. It was four fifths.** Eight clients with batches of 500 keys made 1,008 to 1,106 a second with the guided build, and 1,542 to 1,637
+with [the plain one](runs/timing-of-0.3.0.md#other-traffic). The nodes took under 6 cores in place of 10. We infer that the faster build stayed just below the old share, as clients that wait for their answers slow down with the thread.
+
+In single runs of one node with four shards, gathering cost batches of 100 to 2,000 keys 4 to 13% of their rate, and batches of two keys nothing. The price of the new share is a few more wake-ups at a middling load.
+
 ## Wrong guesses
 
 - **That a thread which waits for a core is on a full machine.** Unpinned shards waited for a quarter of their time beside idle cores. A rule against pinning such threads

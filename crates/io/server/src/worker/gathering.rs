@@ -14,9 +14,10 @@ const FEW_REQUESTS: Range<f64> = 0.5..24.0;
 /// The calm that is needed doubles, up to this, whenever the shards did not stay gathered for `CALM`.
 const CALM_MAX: Duration = Duration::from_secs(16);
 /// They are spread once their one thread has spent this share of a `WINDOW` in long passes. While its
-/// passes are short nothing queues, however busy it is.
+/// passes are short nothing queues, however busy it is. The share is well short of saturation, which a
+/// few clients that wait for large batches never reach: they are slowed instead.
 const LONG_PASS: Duration = Duration::from_micros(300);
-const SPREAD_ABOVE: f64 = 0.8;
+const SPREAD_ABOVE: f64 = 0.5;
 const WINDOW: Duration = Duration::from_millis(30);
 
 /// Watches shards that have a thread each.
@@ -102,10 +103,11 @@ mod tests {
     }
 
     #[test]
-    fn shards_are_spread_soon_after_their_thread_is_saturated_and_not_before() {
+    fn shards_are_spread_soon_after_long_passes_take_most_of_their_thread_and_not_before() {
         let start = Instant::now();
         let mut rule = SpreadRule::new(start);
-        let pass = |ms| start + MS * ms..start + MS * ms + if ms < 1000 { MS / 2 } else { MS };
+        let length = |ms| if ms < 1000 { MS * 2 / 5 } else { MS * 3 / 5 };
+        let pass = |ms| start + MS * ms..start + MS * ms + length(ms);
         let spread = (0..2000).find(|&ms| rule.is_met(pass(ms))).unwrap();
         assert!((1000..1060).contains(&spread), "{spread}");
     }
