@@ -51,6 +51,7 @@ mod near_limit;
 mod old_disk;
 mod order;
 mod overload;
+mod packed_events;
 mod promotions;
 mod queues;
 mod quotas;
