@@ -172,6 +172,16 @@ pub enum MetadataChange {
         node: NodeId,
         rack: String,
     },
+    /// Defines a secondary index, which each replica of the table then builds.
+    CreateIndex {
+        table: Name,
+        name: Name,
+        definition: kore_model::IndexDefinition,
+    },
+    DropIndex {
+        table: Name,
+        name: Name,
+    },
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -269,8 +279,13 @@ impl ClusterMap {
                 let id = self.catalog.tables.remove(&name);
                 let id = id.ok_or_else(|| Invalid::UnknownTable(name.clone()))?;
                 self.catalog.ordered_tables.remove(&id);
+                self.catalog.indexes.remove(&id);
                 self.dropping.insert(Collection::Table(id), name);
             }
+            MetadataChange::CreateIndex { table, name, definition } => {
+                self.create_index(&table, name, definition)?;
+            }
+            MetadataChange::DropIndex { table, name } => self.drop_index(&table, &name)?,
             MetadataChange::CreateStream { name, partitions, retention } => {
                 self.create_stream(name, partitions, retention)?;
             }

@@ -9,6 +9,7 @@
 mod admission;
 mod change;
 pub mod frozen;
+mod indexes;
 mod map;
 mod membership;
 mod node_keys;

@@ -180,6 +180,8 @@ impl<'a> Permission<'a> {
                 Self::table(Right::Admin, name)
             }
             MetadataChange::CreateTableWithChanges { table, .. }
+            | MetadataChange::CreateIndex { table, .. }
+            | MetadataChange::DropIndex { table, .. }
             | MetadataChange::CreateOrderedTable { table, .. } => Self::table(Right::Admin, table),
             MetadataChange::CreateStream { name, .. }
             | MetadataChange::CreateTopic { name, .. }

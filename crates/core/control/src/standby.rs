@@ -147,6 +147,8 @@ impl MetadataChange {
             Self::CreateTable { .. }
             | Self::CreateTableWithChanges { .. }
             | Self::CreateOrderedTable { .. }
+            | Self::CreateIndex { .. }
+            | Self::DropIndex { .. }
             | Self::CreateStream { .. }
             | Self::CreateTopic { .. }
             | Self::AlterStream { .. }

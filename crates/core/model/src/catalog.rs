@@ -35,6 +35,9 @@ pub struct Catalog {
     /// The tables whose replicas keep their keys in order.
     #[serde(default)]
     pub ordered_tables: BTreeSet<TableId>,
+    /// The secondary indexes of the tables that have any.
+    #[serde(default)]
+    pub indexes: BTreeMap<TableId, crate::IndexDefinitions>,
 }
 
 /// The settings that Kafka's clients have given a stream, as they wrote them. They are kept so that
@@ -108,8 +111,9 @@ impl Catalog {
     pub const WAS_COMPACTED: &str = "kore.was.compacted";
 
     pub fn new(partitions: u32) -> Self {
-        let (tables, streams, topic_configs, ordered_tables) = Default::default();
-        Self { partitions, tables, streams, topic_configs, raft_groups: None, ordered_tables }
+        let (tables, streams, topic_configs, ordered_tables, indexes) = Default::default();
+        let raft_groups = None;
+        Self { partitions, tables, streams, topic_configs, raft_groups, ordered_tables, indexes }
     }
 
     pub fn layout(&self) -> Layout {

@@ -19,9 +19,11 @@ pub mod forgetting;
 pub mod group;
 pub mod hint;
 mod ids;
+mod index;
 mod key_placement;
 mod layout;
 pub mod limits;
+mod look_up;
 mod offset_commit;
 mod outcome;
 mod prefetch;
@@ -67,8 +69,12 @@ pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,
     TableId, Term, Version,
 };
+pub use index::{
+    CompiledIndex, IndexDefinition, IndexDefinitions, IndexRange, IndexSize, Membership,
+};
 pub use key_placement::{KeyClaim, KeyPlacement};
 pub use layout::{EndOffsets, EventLogId, Layout};
+pub use look_up::{IndexStamp, IndexStamps, LookUp, LookUpProgress};
 pub use offset_commit::{CommittedOffset, GroupTable, OffsetCommit, PartitionCommit};
 pub use outcome::{
     AbortReason, EventOffset, FinalOutcome, FoundState, Invalid, NotAttempted, Outcome, Receipt,

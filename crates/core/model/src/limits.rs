@@ -54,6 +54,10 @@ pub const QUERY_BYTES: usize = 4 << 10;
 /// The longest path of a JSON field, and its most steps.
 pub const PATH_BYTES: usize = 256;
 pub const PATH_STEPS: usize = 8;
+/// The most fields of a secondary index, and the most indexes of a table and of a cluster.
+pub const INDEX_FIELDS: usize = 8;
+pub const TABLE_INDEXES: usize = 8;
+pub const CLUSTER_INDEXES: usize = 256;
 /// How long a table snapshot lasts while none of its pages is read: by default, at least and at most.
 pub const SNAPSHOT_LEASE: Duration = Duration::from_secs(60);
 pub const SNAPSHOT_LEASE_MIN: Duration = Duration::from_secs(10);
@@ -211,13 +215,17 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
     }
     scan.query.compile()?;
     check_query_fits_detail(scan)?;
-    if scan.query.index.is_some() {
-        return malformed("this node does not serve look-ups in an index");
+    if let Some(index) = &scan.query.index {
+        check_name_size(index)?;
+        match (scan.view, scan.is_look_up()) {
+            (ScanView::Live, _) | (ScanView::NewSnapshot, true) | (ScanView::Snapshot(_), false) => {}
+            _ => return malformed("each page of a look-up is of its own instant, and keeps no snapshot"),
+        }
     }
     let lease_ms = |lease: Duration| usize::try_from(lease.as_millis()).unwrap_or(usize::MAX);
     at_most("a snapshot's lease in ms", lease_ms(scan.lease), lease_ms(SNAPSHOT_LEASE_MAX))?;
     let is_new = matches!(scan.view, ScanView::NewSnapshot | ScanView::NewPartitionSnapshot);
-    if is_new && !scan.cursor.is_empty() {
+    if is_new && !scan.cursor.is_empty() && scan.query.index.is_none() {
         return malformed("a scan with a cursor must name its first page's snapshot, or be live");
     }
     // A cursor is a stored key, which is a few bytes longer than the key. That of merged totals has one

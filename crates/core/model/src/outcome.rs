@@ -191,6 +191,9 @@ pub enum NotAttempted {
          `kore cluster status` says why"
     )]
     TierUnreadable { partition: PartitionId },
+    /// Clients get it as [`Self::Unavailable`], with this text.
+    #[error("the index is still being built; `kore index list` shows how far it has come")]
+    IndexBuilding { partition: PartitionId },
 }
 
 /// A resource of which a node has a limited amount.

@@ -113,6 +113,8 @@ pub struct ScanPage {
     pub totals: Option<Totals>,
     /// Whether the totals begin again with this page, because its cursor was another replica's.
     pub is_restarted: bool,
+    /// For one Raft group's part of a [look-up](crate::LookUp).
+    pub index_stamp: Option<crate::IndexStamp>,
 }
 
 /// A row with its key.
@@ -178,6 +180,13 @@ impl Scan {
         self
     }
 
+    /// Makes it a look-up in this [index](Query::index). Each page is then of its own instant, and a
+    /// cursor never expires.
+    pub fn using_index(mut self, index: impl Into<Name>) -> Self {
+        self.query.index = Some(index.into());
+        self
+    }
+
     /// Adds to [`Query::select`].
     pub fn selecting(mut self, paths: impl IntoIterator<Item: Into<String>>) -> Self {
         self.query.select.extend(paths.into_iter().map(Into::into));
@@ -197,6 +206,8 @@ impl Scan {
     /// Stands for the keys that it selects, and their order. A cursor continues only a scan with the same digest.
     pub fn digest(&self) -> u32 {
         let Self { table, partition, prefix, from, to, is_reversed, span, routing_key, .. } = self;
+        // A look-up's partition only chooses the node that merges it.
+        let partition = if self.is_look_up() { &PartitionId(0) } else { partition };
         let seed = u64::from(partition.0) << 8 | (*span as u64) << 1 | u64::from(*is_reversed);
         let fields = [
             Some(table.as_bytes()),
@@ -225,7 +236,12 @@ impl Scan {
 
     /// Whether it asks for a new snapshot of all partitions.
     pub fn needs_cut(&self) -> bool {
-        self.view == ScanView::NewSnapshot && self.routing_key.is_none()
+        self.view == ScanView::NewSnapshot && self.routing_key.is_none() && !self.is_look_up()
+    }
+
+    /// Whether it asks for a whole page of a [look-up](crate::LookUp), and not for one group's part.
+    pub fn is_look_up(&self) -> bool {
+        self.query.index.is_some() && self.span != ScanSpan::RaftGroup
     }
 
     /// The lease of the snapshot that it takes. A count does not wait for its caller between pages,
@@ -263,7 +279,7 @@ impl Scan {
             }
             span => span == ScanSpan::Table,
         };
-        self.merges_totals() || (wants_order && self.routing_key.is_none() && self.has_rows())
+        self.merges_totals() || self.is_look_up() || (wants_order && self.routing_key.is_none() && self.has_rows())
     }
 
     /// Whether it asks for the [totals of all partitions](crate::TotalsMerge).

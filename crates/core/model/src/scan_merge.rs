@@ -33,11 +33,14 @@ pub struct PageMerge {
 impl PageMerge {
     /// The scan must be live, or name its snapshot.
     pub fn new(scan: Scan, layout: Layout) -> Self {
-        let limit = 2 * scan.rows_max() as u32 / layout.group_count() + 4;
+        let routed =
+            scan.routing_key.as_ref().map(|it| layout.group_of(layout.partition_of_key(it)));
+        let groups = || layout.groups().filter(|&it| routed.unwrap_or(it) == it);
+        let limit = (2 * scan.rows_max() / groups().count() + 4) as u32;
         let scan_digest = scan.digest();
         let scan = Scan { span: ScanSpan::RaftGroup, ..scan };
         let first = |partition| Scan { partition, limit, detail: ScanDetail::Keys, ..scan.clone() };
-        let groups = layout.groups().map(|group| group.first_partition());
+        let groups = groups().map(|group| group.first_partition());
         let unfinished = groups.map(|it| (it, first(it))).collect();
         let page = ScanPage { is_done: true, is_merged: true, scan_digest, ..ScanPage::default() };
         Self { scan, unfinished, rows: Vec::new(), is_full: false, page, ends: None }
@@ -110,7 +113,7 @@ impl PageMerge {
 
     fn ask_for_rows(&mut self) {
         let ends = self.ends.insert(BTreeMap::new());
-        if self.rows.iter().all(|(_, row)| value_bytes(row, &self.scan) == 0) {
+        if self.rows.iter().all(|(_, row)| value_bytes(row, &self.scan) <= row.row.value.len()) {
             return;
         }
         self.is_full = false;

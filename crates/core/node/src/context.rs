@@ -69,6 +69,7 @@ pub(crate) struct WorkerState {
     pub routes: LeaderRoutes,
     pub rng: ChaCha8Rng,
     pub scan_budget: ScanBudget,
+    pub look_up_budget: ScanBudget,
     pub read_budget: ReadBudget,
 }
 
@@ -116,6 +117,7 @@ impl WorkerState {
             outbox: Outbox::default(),
             rng,
             scan_budget: ScanBudget::default(),
+            look_up_budget: ScanBudget::default(),
             read_budget: ReadBudget::new(0, []),
         }
     }

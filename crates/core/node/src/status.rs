@@ -70,6 +70,7 @@ pub struct LocalReplicaStatus {
     pub bytes: u64,
     pub keys: u64,
     pub table_bytes: Vec<(kore_model::TableId, u64)>,
+    pub index_sizes: Vec<(kore_model::TableId, kore_model::Name, kore_model::IndexSize)>,
     pub request_ids: u64,
     /// The sub-batches that hold locks here, or wait for them.
     pub intents: u64,

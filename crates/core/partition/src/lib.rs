@@ -35,6 +35,7 @@ mod intent_tests;
 mod legacy_command;
 mod local_read;
 mod locks;
+mod look_up;
 mod output;
 mod packed_receipt;
 mod part;

@@ -45,6 +45,8 @@ pub enum PageRead {
     Expired,
     /// The table has been dropped.
     Dropped,
+    /// The replica's secondary index is not yet whole.
+    Unbuilt,
 }
 
 impl RaftGroupState {

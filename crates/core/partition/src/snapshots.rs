@@ -49,7 +49,7 @@ pub(crate) struct Snapshots {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Snapshot {
-    mark: Mark,
+    pub mark: Mark,
     pub sizes: PartitionSizes,
     /// Its rows were all in slots below this.
     slot_bound: u32,

@@ -76,6 +76,9 @@ impl Client {
     /// Reads up to [`Scan::limit`] rows from `cursor` on, across partitions. The default cursor is
     /// the start of the table. The scan's own partition and cursor are ignored.
     pub async fn scan_page(&self, scan: &Scan, cursor: ScanCursor) -> Result<TablePage, Error> {
+        if scan.is_look_up() {
+            return self.look_up_page(scan, cursor).await;
+        }
         self.walk(scan, cursor, self.partitions_of(scan)).await
     }
 
@@ -188,6 +191,20 @@ impl Client {
         let options = CallOptions { direct: true, unconfirmed: true, ..CallOptions::new(timeout) };
         let page = async { self.driver.grpc(node).await?.scan(scan, options).await.ok() };
         tokio::time::timeout(timeout, page).await.ok()?
+    }
+
+    /// It sends one request, because two would be of two instants.
+    async fn look_up_page(&self, scan: &Scan, cursor: ScanCursor) -> Result<TablePage, Error> {
+        let scan_digest = scan.digest();
+        if cursor != ScanCursor::default() {
+            scan.check_digest(cursor.scan_digest)?;
+        }
+        // The partition's leader merges the page, so this spreads that work.
+        let partition = PartitionId(rand::random_range(self.partitions_of(scan)));
+        let page = self.read_page(Scan { partition, cursor: cursor.after, ..scan.clone() }).await?;
+        let next = ScanCursor { after: page.cursor, scan_digest, ..ScanCursor::default() };
+        let (rows, next) = (page.rows, (!page.is_done).then_some(next));
+        Ok(TablePage { rows, next, are_expiries_in_doubt: page.are_expiries_in_doubt })
     }
 
     async fn read_page(&self, scan: Scan) -> Result<ScanPage, Error> {

@@ -11,6 +11,11 @@ impl Client {
     /// Returns the size of one copy of each table and stream, without what is only in the tier. It is
     /// `None` unless the leader of every partition answers.
     pub async fn sizes(&self) -> Option<CollectionSizes> {
+        NodeSizes::total(&self.leaders_sizes().await?, self.map().layout())
+    }
+
+    /// Asks all nodes, until those that have answered lead as many Raft groups as there are.
+    pub(crate) async fn leaders_sizes(&self) -> Option<Vec<NodeSizes>> {
         let (map, timeout) = (self.map(), self.timeout.min(STATUS_TIMEOUT));
         let mut asked = Vec::new();
         for (node, _) in map.nodes() {
@@ -26,6 +31,6 @@ impl Client {
                 answers.push(answer);
             }
         }
-        NodeSizes::total(&answers, map.layout())
+        Some(answers)
     }
 }

@@ -83,6 +83,7 @@ impl From<NotAttempted> for KafkaError {
             NotAttempted::NotLeader { .. }
             | NotAttempted::Unavailable { .. }
             | NotAttempted::EventsMissing { .. }
+            | NotAttempted::IndexBuilding { .. }
             | NotAttempted::TierUnreadable { .. } => Code::NotLeaderOrFollower,
             NotAttempted::Busy { .. }
             | NotAttempted::Contended

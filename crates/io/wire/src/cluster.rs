@@ -230,6 +230,14 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
                     retention,
                 })
             }
+            MetadataChange::CreateIndex { table, name, definition } => {
+                let (table, index) = (table.into(), Some((name, definition).into()));
+                Kind::CreateIndex(alter_cluster_request::CreateIndex { table, index })
+            }
+            MetadataChange::DropIndex { table, name } => {
+                let (table, name) = (table.into(), name.into());
+                Kind::DropIndex(alter_cluster_request::DropIndex { table, name })
+            }
             MetadataChange::DropTable { name } => Kind::DropTable(name.into()),
             MetadataChange::CreateStream { name, partitions, retention } => {
                 let retention = Some(retention.into());
@@ -326,6 +334,13 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
                 let retention = create.retention.map(Into::into).unwrap_or_default();
                 let changes = create.stream.map(|stream| (stream.into(), retention));
                 MetadataChange::CreateOrderedTable { table: create.table.into(), changes }
+            }
+            Kind::CreateIndex(create) => {
+                let (name, definition) = required(create.index, "the index")?.try_into()?;
+                MetadataChange::CreateIndex { table: create.table.into(), name, definition }
+            }
+            Kind::DropIndex(drop) => {
+                MetadataChange::DropIndex { table: drop.table.into(), name: drop.name.into() }
             }
             Kind::DropTable(name) => MetadataChange::DropTable { name: name.into() },
             Kind::CreateStream(CreateStream { name, partitions, retention, configs }) => {

@@ -48,7 +48,7 @@ pub use cluster::{
 pub use destination::Destination;
 pub use group::{GroupCall, GroupList, NativeGroupRequest};
 pub use page::{Page, PageRecords};
-pub use sizes::{CollectionSizes, NodeSizes};
+pub use sizes::{CollectionSizes, IndexSizes, NodeSizes};
 pub use stream::{
     Fetch, KEEP_ALIVE, PartitionStop, Push, ReadPosition, Start, TailRequest, TailRole,
 };

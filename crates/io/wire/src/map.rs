@@ -12,7 +12,7 @@ use kore_model::{
     StreamInfo, TableId, Timestamp, TopicConfigs,
 };
 
-use crate::field::{millis, node_numbers, nodes, required, try_each};
+use crate::field::{each, millis, node_numbers, nodes, required, try_each};
 use crate::pb;
 
 impl From<&ClusterMap> for pb::ClusterMap {
@@ -51,6 +51,9 @@ impl From<&ClusterMap> for pb::ClusterMap {
                     name: name.to_string(),
                     id: id.0,
                     ordered: map.catalog.is_ordered(name),
+                    indexes: each(
+                        map.catalog.indexes.get(id).cloned().into_iter().flatten().collect(),
+                    ),
                 })
                 .collect(),
             streams: streams.collect(),
@@ -118,6 +121,10 @@ fn catalog(
 ) -> Result<Catalog, Invalid> {
     let mut catalog = Catalog { raft_groups, ..Catalog::new(all) };
     catalog.ordered_tables.extend(tables.iter().filter(|it| it.ordered).map(|it| TableId(it.id)));
+    for table in tables.iter().filter(|it| !it.indexes.is_empty()) {
+        let indexes = try_each(table.indexes.clone())?.into_iter().collect();
+        catalog.indexes.insert(TableId(table.id), indexes);
+    }
     catalog.tables.extend(tables.into_iter().map(|table| (table.name.into(), TableId(table.id))));
     for pb::StreamInfo { name, id, first, partitions, retention, revision, configs } in streams {
         if first >= all || !(1..=all).contains(&partitions) {

@@ -43,6 +43,13 @@ impl From<NotAttempted> for pb::NotAttempted {
                     ..Default::default()
                 })
             }
+            NotAttempted::IndexBuilding { partition } => {
+                Reason::Unavailable(not_attempted::Unavailable {
+                    partition: Some(partition.0),
+                    index_building: value.to_string(),
+                    ..Default::default()
+                })
+            }
             NotAttempted::DiskFull => Reason::DiskFull(Unit {}),
             NotAttempted::NearLimit { node, resource } => {
                 let resource = match resource {
@@ -87,6 +94,7 @@ impl TryFrom<pb::NotAttempted> for NotAttempted {
                 partition,
                 clocks_in_doubt,
                 events_missing,
+                index_building,
             }) => match partition.map(PartitionId) {
                 Some(partition) if !clocks_in_doubt.is_empty() => Self::ClocksInDoubt { partition },
                 Some(partition)
@@ -95,6 +103,7 @@ impl TryFrom<pb::NotAttempted> for NotAttempted {
                     Self::TierUnreadable { partition }
                 }
                 Some(partition) if !events_missing.is_empty() => Self::EventsMissing { partition },
+                Some(partition) if !index_building.is_empty() => Self::IndexBuilding { partition },
                 partition => Self::Unavailable { partition },
             },
             Reason::DiskFull(_) => Self::DiskFull,

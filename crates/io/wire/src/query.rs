@@ -1,7 +1,7 @@
-//! Translates a scan's query and its totals.
+//! Translates a scan's query and its totals, and the definition of an index.
 
-use kore_model::Invalid;
 use kore_model::query::{Comparison, Predicate, Query, Sum, Totals};
+use kore_model::{IndexDefinition, Invalid, Name};
 
 use crate::field::{each, try_each};
 use crate::pb;
@@ -54,5 +54,19 @@ impl TryFrom<pb::Totals> for Totals {
             left_out,
             sums: sums.into_iter().map(sum).collect::<Result<_, Invalid>>()?,
         })
+    }
+}
+
+impl From<(Name, IndexDefinition)> for pb::Index {
+    fn from((name, IndexDefinition { fields, filter }): (Name, IndexDefinition)) -> Self {
+        Self { name: name.into(), fields, filter: each(filter) }
+    }
+}
+
+impl TryFrom<pb::Index> for (Name, IndexDefinition) {
+    type Error = Invalid;
+
+    fn try_from(pb::Index { name, fields, filter }: pb::Index) -> Result<Self, Invalid> {
+        Ok((name.into(), IndexDefinition { fields, filter: try_each(filter)? }))
     }
 }

@@ -77,11 +77,13 @@ impl TryFrom<pb::Scan> for Scan {
             let snapshot;
             (scan.cursor, snapshot) =
                 parse_continuation(&scan.continuation).ok_or_else(not_a_cursor)?;
-            if snapshot.is_some() != scan.view.is_some() {
+            // A look-up keeps no snapshot, so all its pages have the view of the first.
+            let is_look_up = scan.query.as_ref().is_some_and(|it| !it.index.is_empty());
+            if !is_look_up && snapshot.is_some() != scan.view.is_some() {
                 let why = "a scan must be live if and only if the one that gave its cursor was";
                 return Err(Invalid::Malformed(why.into()));
             }
-            scan.view = snapshot.map(|id| View::Snapshot(id.0));
+            scan.view = snapshot.map(|id| View::Snapshot(id.0)).or(scan.view);
         }
         let query = Query::try_from(scan.query.map(|it| *it).unwrap_or_default())?;
         let detail = match required(Detail::try_from(scan.detail).ok(), "a scan's detail")? {
@@ -176,6 +178,7 @@ impl From<ScanPage> for pb::ScanPage {
             snapshot: page.snapshot.map(|id| id.0),
             totals: page.totals.map(Into::into),
             restarted: page.is_restarted,
+            index_stamp: page.index_stamp.map(|it| encode_step(&it)).unwrap_or_default(),
         }
     }
 }
@@ -208,6 +211,9 @@ impl TryFrom<pb::ScanPage> for ScanPage {
             is_renewal_due: false,
             totals: page.totals.map(TryInto::try_into).transpose()?,
             is_restarted: page.restarted,
+            index_stamp: (!page.index_stamp.is_empty())
+                .then(|| decode_step(&page.index_stamp))
+                .transpose()?,
         })
     }
 }

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::{Collection, Layout, RaftGroupId, StreamId, TableId};
+use kore_model::{Collection, IndexSize, Layout, Name, RaftGroupId, StreamId, TableId};
 
 use crate::pb;
 
 /// Bytes by table and stream. An empty one may be left out.
 pub type CollectionSizes = BTreeMap<Collection, u64>;
+
+/// By table and name.
+pub type IndexSizes = BTreeMap<(TableId, Name), IndexSize>;
 
 /// What each table and stream takes on one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,6 +19,8 @@ pub struct NodeSizes {
     /// The part that is in `led_groups`.
     pub led: CollectionSizes,
     pub led_groups: Vec<RaftGroupId>,
+    /// In `led_groups`, for each index in the node's map.
+    pub led_indexes: IndexSizes,
 }
 
 impl NodeSizes {
@@ -50,15 +55,36 @@ pub(crate) fn decode<T: FromIterator<(Collection, u64)>>(sizes: Vec<pb::Collecti
 }
 
 impl From<NodeSizes> for pb::NodeSizes {
-    fn from(NodeSizes { held, led, led_groups }: NodeSizes) -> Self {
+    fn from(NodeSizes { held, led, led_groups, led_indexes }: NodeSizes) -> Self {
+        let index = |((TableId(table), name), size): ((_, Name), _)| {
+            let IndexSize { rows, filtered_out, left_out, unvisited, bytes } = size;
+            pb::IndexSize {
+                table,
+                name: name.into(),
+                rows,
+                filtered_out,
+                left_out,
+                unvisited,
+                bytes,
+            }
+        };
+        let led_indexes = led_indexes.into_iter().map(index).collect();
         let led_raft_groups = led_groups.iter().map(|it| it.0).collect();
-        Self { held: encode(held), led: encode(led), led_raft_groups }
+        Self { held: encode(held), led: encode(led), led_raft_groups, led_indexes }
     }
 }
 
 impl From<pb::NodeSizes> for NodeSizes {
-    fn from(pb::NodeSizes { held, led, led_raft_groups }: pb::NodeSizes) -> Self {
+    fn from(pb::NodeSizes { held, led, led_raft_groups, led_indexes }: pb::NodeSizes) -> Self {
+        let index =
+            |pb::IndexSize { table, name, rows, filtered_out, left_out, unvisited, bytes }| {
+                (
+                    (TableId(table), name.into()),
+                    IndexSize { rows, filtered_out, left_out, unvisited, bytes },
+                )
+            };
+        let led_indexes = led_indexes.into_iter().map(index).collect();
         let led_groups = led_raft_groups.into_iter().map(RaftGroupId).collect();
-        Self { held: decode(held), led: decode(led), led_groups }
+        Self { held: decode(held), led: decode(led), led_groups, led_indexes }
     }
 }

@@ -133,6 +133,7 @@ fn not_attempted_reasons() -> impl Iterator<Item = NotAttempted> {
         NotAttempted::Unavailable { partition: None },
         NotAttempted::DiskFull,
         NotAttempted::TierUnreadable { partition: PartitionId(3) },
+        NotAttempted::IndexBuilding { partition: PartitionId(3) },
         NotAttempted::EventsMissing { partition: PartitionId(3) },
         NotAttempted::ClocksInDoubt { partition: PartitionId(3) },
         NotAttempted::NearLimit { node: NodeId(2), resource: kore_model::Resource::Disk },
@@ -183,6 +184,12 @@ fn responses() -> Vec<CallResponse> {
             sums: vec![kore_model::query::Sum { total: "-0.5".parse().unwrap(), left_out: 1 }],
         }),
         is_restarted: true,
+        index_stamp: Some(kore_model::IndexStamp {
+            definition: 1,
+            build: 2,
+            changes: 4,
+            last_change: 3,
+        }),
     };
     let successes = [
         Response::Scanned(page.into()),

@@ -139,7 +139,7 @@ fn map() -> pb::ClusterMap {
         members: (1..=3).map(member).collect(),
         control: Some(placement(0)),
         partitions: (0..PARTITIONS).map(placement).collect(),
-        tables: vec![pb::TableInfo { name: "orders".into(), id: 1, ordered: false }],
+        tables: vec![pb::TableInfo { name: "orders".into(), id: 1, ..Default::default() }],
         streams: streams(),
         last_name_id: 3,
         last_initial_node: 3,

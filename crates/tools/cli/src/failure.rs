@@ -133,6 +133,7 @@ fn remedy(refusal: &NotAttempted) -> &'static str {
         NotAttempted::ClocksInDoubt { .. } => {
             "See `kore cluster status`. Other keys are served meanwhile."
         }
+        NotAttempted::IndexBuilding { .. } => "Try again once it is ready.",
         NotAttempted::TierUnreadable { .. } => "Check the store, and try again.",
         NotAttempted::EventsMissing { .. } => {
             "See `kore cluster status` and `kore stream gaps --help`."

@@ -404,6 +404,7 @@ impl RaftGroup {
             bytes: 0,
             keys: 0,
             table_bytes: Vec::new(),
+            index_sizes: Vec::new(),
             request_ids: 0,
             intents: 0,
             oldest_intent: None,

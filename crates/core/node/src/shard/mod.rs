@@ -32,6 +32,7 @@ pub(crate) mod entry;
 mod follower_pages;
 mod hot_partition;
 mod in_flight;
+mod indexes;
 mod leader_host;
 mod leader_state;
 mod leadership;

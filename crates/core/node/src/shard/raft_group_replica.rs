@@ -271,6 +271,7 @@ impl RaftGroupReplica {
             bytes: stats.bytes as u64,
             keys: stats.keys as u64,
             table_bytes: state.table_bytes(),
+            index_sizes: super::indexes::sizes(state, cx),
             request_ids: stats.request_ids as u64,
             intents: stats.intents as u64,
             oldest_intent: now.zip(stats.oldest_intent).map(|(now, since)| now - since),

@@ -24,6 +24,7 @@ use kore_partition::{
 };
 use rand::Rng;
 
+use super::indexes::{self, IndexKeeper};
 use super::leader_state::BUSY;
 use super::reads::PendingRead;
 use super::snapshot_leases::SnapshotLeases;
@@ -72,6 +73,7 @@ pub(super) struct PendingScan {
 pub(super) struct Scanner {
     /// The tables that may have an ordered index.
     indexes: BTreeMap<TableId, IndexUse>,
+    secondary_indexes: IndexKeeper,
     pub leases: SnapshotLeases,
     drain: Option<Drain>,
     /// No drain begins before this.
@@ -136,12 +138,16 @@ impl Scanner {
         scans.retain_mut(|pending| {
             let PendingRead { caller, query, .. } = &pending.read;
             let ReadQuery::Scan(table, scan) = query else { unreachable!("these are all scans") };
-            if now < pending.retry_at || !cx.state.scan_budget.has_room(now) {
+            let budget = match scan.query.index {
+                Some(_) => &mut cx.state.look_up_budget,
+                None => &mut cx.state.scan_budget,
+            };
+            if now < pending.retry_at || !budget.has_room(now) {
                 return true;
             }
             let is_ordered = cx.state.map.catalog.ordered_tables.contains(table);
             let added_up = snapshot_to_add_up(scan, *table, is_ordered);
-            let needs_index = !scan.counts_whole_table() && added_up.is_none();
+            let needs_index = !scan.counts_whole_table() && added_up.is_none() && scan.query.index.is_none();
             let is_evicted = matches!(self.indexes.get(table), Some(IndexUse::Evicted(_)));
             if needs_index && (is_evicted || cx.is_short_of(cx.id(), Resource::Memory)) {
                 let refusal = NotAttempted::NearLimit { node: cx.id(), resource: Resource::Memory };
@@ -153,14 +159,16 @@ impl Scanner {
                 return true;
             }
             let index_bytes = state.scan_index_bytes(*table);
-            let read = match added_up {
-                Some(snapshot) => state.add_up(snapshot, scan, cx.state.rng.random()),
-                None => state.scan(*table, scan, pending.began, pending.time),
+            let read = match (&scan.query.index, added_up) {
+                (Some(name), _) => indexes::read_part(state, (*table, name), scan, (pending.began, pending.time), cx),
+                (_, Some(snapshot)) => state.add_up(snapshot, scan, cx.state.rng.random()),
+                _ => state.scan(*table, scan, pending.began, pending.time),
             };
             cx.state.limits.memory.spend(state.scan_index_bytes(*table) - index_bytes);
             if let PageRead::Found(_, steps)
             | PageRead::Overdue(steps)
             | PageRead::Unquiet(steps @ 1..) = read
+                && scan.query.index.is_none()
             {
                 cx.state.scan_budget.spend(PAGE_STEPS + steps);
                 self.indexes.extend(needs_index.then_some((*table, IndexUse::Scanned(now))));
@@ -194,6 +202,7 @@ impl Scanner {
                     return true;
                 }
                 PageRead::Expired => cx.refuse(*caller, Invalid::SnapshotExpired.into()),
+                PageRead::Unbuilt => cx.refuse(*caller, indexes::refusal(scan, cx)),
                 PageRead::Dropped => {
                     cx.refuse(*caller, super::drop_check::refusal(Collection::Table(*table), cx))
                 }
@@ -253,6 +262,7 @@ impl Scanner {
     /// ordered table's. Followers do that too, so that a new leader has it.
     pub fn tick(&mut self, state: &mut RaftGroupState, cx: &mut Context) {
         self.leases.tick(state, cx);
+        self.secondary_indexes.tick(state, cx);
         let now = cx.now.instant;
         let ordered = &cx.state.map.catalog.ordered_tables;
         // The indexes can take more than the rows, for which alone a node makes room.

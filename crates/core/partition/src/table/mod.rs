@@ -3,6 +3,7 @@
 
 mod expire;
 mod expiries;
+mod indexes;
 mod key_range;
 mod old_rows;
 mod old_slots;
@@ -17,6 +18,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+mod watchers;
 
 use std::hash::{Hash, Hasher};
 
@@ -25,6 +27,7 @@ use kore_model::{Layout, Row, Timestamp, Version};
 
 pub(crate) use self::expiries::Expiry;
 use self::expiries::{Expiries, ExpiryEntry};
+pub(crate) use self::indexes::{SecondaryIndex, parsing_steps};
 pub(crate) use self::key_range::{KeyRange, OrderedKey, Sorting};
 use self::old_rows::OldRows;
 pub(crate) use self::old_rows::{Mark, SavedRow, saved_bytes};
@@ -56,6 +59,9 @@ pub(crate) struct Table {
     order: Option<Box<KeyOrder>>,
     /// It is `None` unless this replica has had a snapshot of the table lately.
     old_rows: Option<Box<OldRows>>,
+    indexes: Vec<SecondaryIndex>,
+    /// Whether it has any of those three.
+    is_watched: bool,
 }
 
 type IndexEntry = (KeyHash, SlotId);
@@ -91,7 +97,20 @@ impl Table {
     pub fn new(layout: Layout) -> Self {
         let (index, store, expiries, tombstones, unpromoted, order, old_rows) = Default::default();
         let sizes = PartitionSizes::new(layout);
-        Self { layout, sizes, index, store, expiries, tombstones, unpromoted, order, old_rows }
+        let (indexes, is_watched) = Default::default();
+        Self {
+            layout,
+            sizes,
+            index,
+            store,
+            expiries,
+            tombstones,
+            unpromoted,
+            order,
+            old_rows,
+            indexes,
+            is_watched,
+        }
     }
 
     pub fn layout(&self) -> Layout {
@@ -148,6 +167,7 @@ impl Table {
     /// Does up to about `steps_max` steps of building an ordered index of the keys with the prefix,
     /// and returns how many.
     pub fn build_order(&mut self, sorting: Sorting, prefix: &[u8], steps_max: usize) -> usize {
+        self.is_watched = true;
         let order = self.order.get_or_insert_with(|| KeyOrder::new(self.layout).into());
         order.build(sorting, prefix, &self.store, steps_max)
     }
@@ -174,12 +194,14 @@ impl Table {
     /// Frees up to `steps_max` keys of the ordered index, and returns whether it is gone.
     pub fn release_order(&mut self, steps_max: usize) -> bool {
         self.order.take_if(|order| order.release(steps_max));
+        self.update_watched();
         self.order.is_none()
     }
 
     /// Keeps the rows as they now are, under this mark.
     pub fn mark(&mut self, mark: Mark) {
         let copy_bytes = self.copy_bytes();
+        self.is_watched = true;
         let old = self.old_rows.get_or_insert_default();
         old.add_mark(mark);
         old.copy_bytes = old.copy_bytes.max(copy_bytes);
@@ -212,6 +234,7 @@ impl Table {
     /// Frees some old rows, and returns the steps that it took, or `None` once there are none.
     pub fn collect_old_rows(&mut self, steps_max: usize) -> Option<usize> {
         self.old_rows.take_if(|old| old.is_empty());
+        self.update_watched();
         Some(self.old_rows.as_mut()?.collect(steps_max))
     }
 
@@ -274,7 +297,9 @@ impl Table {
             let old = self.store.get(*slot_id);
             let (key, value) = (old.key.to_vec(), &old.value.to_vec());
             let row = RowRef { key: &key, version: *version, expires: Some(*expires), value };
-            (*slot_id, _) = self.store.put(Some(*slot_id), &row);
+            let from = *slot_id;
+            (*slot_id, _) = self.store.put(Some(from), &row);
+            self.indexes.iter_mut().for_each(|it| it.note_move(from, *slot_id, row));
             if let Some(order) = &mut self.order {
                 order.insert(&key);
             }
@@ -355,26 +380,9 @@ impl Table {
         self.locate(hash, key).1.map(|(slot_id, _)| (hash, slot_id))
     }
 
-    #[cold]
-    fn insert_under_snapshot(&mut self, row: RowRef) -> SlotId {
-        let mut old = self.old_rows.take().expect("the caller has checked that");
-        let before = self.locate(self.index.hash_bytes(row.key), row.key).1;
-        old.save(row.key, self.layout, before.map(|(_, it)| (RowRef::unpack(it), it.len())));
-        let slot_before = before.map(|(slot_id, _)| slot_id);
-        let slot_id = self.insert(row);
-        if let Some(slot_id) = slot_before {
-            old.save_slot(slot_id.number(), self.layout, Some(row.key));
-        }
-        if slot_before != Some(slot_id) {
-            old.save_slot(slot_id.number(), self.layout, None);
-        }
-        self.old_rows = Some(old);
-        slot_id
-    }
-
     fn insert(&mut self, row: RowRef) -> SlotId {
-        if self.old_rows.is_some() {
-            return self.insert_under_snapshot(row);
+        if self.is_watched {
+            self.before_write(row.key);
         }
         let hash = self.index.hash_bytes(row.key);
         let slot_id = match self.locate(hash, row.key) {
@@ -387,8 +395,8 @@ impl Table {
                 self.replace(place, (hash, old), size, &row)
             }
         };
-        if let Some(order) = &mut self.order {
-            order.insert(row.key);
+        if self.is_watched {
+            self.after_write(slot_id);
         }
         slot_id
     }
@@ -460,15 +468,10 @@ impl Table {
     /// Removes a row that is not in the index of expiries.
     #[inline(always)]
     fn remove_row(&mut self, (hash, slot_id): IndexEntry, rank: usize) {
-        if let Some(old) = &mut self.old_rows {
-            let row = self.store.get(slot_id);
-            old.save(row.key, self.layout, Some((row, self.store.size(slot_id))));
-            old.save_slot(slot_id.number(), self.layout, Some(row.key));
+        if self.is_watched {
+            self.before_removal(slot_id);
         }
         self.index.remove(hash, move |it| it == slot_id).expect("it was found");
-        if let Some(order) = &mut self.order {
-            order.remove(self.store.key(slot_id));
-        }
         self.sizes.note_change(rank, Some(self.store.remove(slot_id)), None);
     }
 
@@ -477,16 +480,17 @@ impl Table {
         if !self.store.may_be_fragmented() {
             return;
         }
-        self.store.compact(|key, from, to| {
-            let slot_id = self.index.find_mut(self.index.hash_bytes(key), |it| it == from);
+        self.store.compact(|row, from, to| {
+            let slot_id = self.index.find_mut(self.index.hash_bytes(row.key), |it| it == from);
             *slot_id.expect("the moved row is in the index") = to;
             if let Some(old) = &mut self.old_rows {
-                old.save_slot(from.number(), self.layout, Some(key));
+                old.save_slot(from.number(), self.layout, Some(row.key));
                 old.save_slot(to.number(), self.layout, None);
             }
             if let Some(order) = &mut self.order {
-                order.insert(key);
+                order.insert(row.key);
             }
+            self.indexes.iter_mut().for_each(|it| it.note_move(from, to, row));
         });
     }
 }

@@ -107,6 +107,10 @@ impl OldRows {
         self.has_garbage |= !std::mem::take(&mut self.marks).is_empty();
     }
 
+    pub fn newest_mark(&self) -> Option<Mark> {
+        self.marks.last().copied()
+    }
+
     pub fn has_mark(&self, mark: Mark) -> bool {
         self.marks.contains(&mark)
     }

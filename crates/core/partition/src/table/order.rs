@@ -15,6 +15,7 @@ use std::sync::Arc;
 use kore_model::{Layout, unqualify};
 
 use super::Table;
+use super::indexes::{Entries, SecondaryIndex};
 use super::key_range::{KeyRange, OrderedKey, Sorting};
 use super::store::RowStore;
 
@@ -39,9 +40,9 @@ struct Index {
     pages_left: usize,
 }
 
-/// The indexes of dropped tables, until they have been freed. They are no part of the replicated state.
+/// Dropped indexes, of keys and secondary ones, until they have been freed. They are no part of the replicated state.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct DroppedOrders(Vec<KeyOrder>);
+pub(crate) struct DroppedOrders(Vec<KeyOrder>, Vec<Entries>);
 
 impl Hash for DroppedOrders {
     fn hash<H: Hasher>(&self, _: &mut H) {}
@@ -51,11 +52,17 @@ impl DroppedOrders {
     /// Frees the table's rows, and keeps its indexes.
     pub fn add(&mut self, table: Table) {
         self.0.extend(table.order.map(|order| *order));
+        table.indexes.into_iter().for_each(|it| self.add_index(it));
+    }
+
+    pub fn add_index(&mut self, index: SecondaryIndex) {
+        self.1.push(index.into_entries());
     }
 
     /// Frees up to `steps_max` keys, and returns whether there was anything to free.
     pub fn release(&mut self, steps_max: usize) -> bool {
-        let has_work = !self.0.is_empty();
+        let has_work = !self.0.is_empty() || !self.1.is_empty();
+        self.1.pop_if(|entries| (0..steps_max).any(|_| entries.pop_last().is_none()));
         self.0.pop_if(|order| order.release(steps_max));
         has_work
     }

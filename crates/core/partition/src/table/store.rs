@@ -204,10 +204,10 @@ impl RowStore {
     }
 
     /// Empties pages until no size class has too many free slots. `moved` is called for each row
-    /// that moves, with its key, its old slot and its new one.
+    /// that moves, with its old slot and its new one.
     #[cold]
     #[inline(never)]
-    pub fn compact(&mut self, mut moved: impl FnMut(&[u8], SlotId, SlotId)) {
+    pub fn compact(&mut self, mut moved: impl FnMut(RowRef, SlotId, SlotId)) {
         while let Some(slot_size) = self.fragmented.pop() {
             let Some(class) = self.classes.get_mut(slot_size) else { continue };
             while class.is_fragmented() {
@@ -219,8 +219,8 @@ impl RowStore {
                     let (page, slot) = class.take_free_slot(&mut self.pages);
                     self.pages[page].move_from(slot, &old, from);
                     self.places.set(page, slot, self.places.get(number, from));
-                    let key = RowRef::unpack_key(old.slot(from));
-                    moved(key, SlotId::new(number, from), SlotId::new(page, slot));
+                    let row = RowRef::unpack(old.slot(from));
+                    moved(row, SlotId::new(number, from), SlotId::new(page, slot));
                 }
             }
         }

@@ -15,7 +15,7 @@ use crate::shared::inbox::RequestCost;
 /// The most groups that are asked at once.
 const WIDTH: usize = 48;
 /// The memory that a merge reserves. It reads only the values that its page will have.
-const MERGE_BYTES: usize = 4 * limits::SCAN_BYTES;
+pub(super) const MERGE_BYTES: usize = 4 * limits::SCAN_BYTES;
 
 impl Api {
     /// The caller's right has been checked. The groups are asked with the node's own.

@@ -33,6 +33,7 @@ mod kafka;
 mod key_claims;
 mod lag;
 mod long_polls;
+mod look_ups;
 mod merged_scans;
 mod named_queues;
 mod offset_allowance;
@@ -117,6 +118,7 @@ pub struct Api {
     key_claims: Arc<KeyClaims>,
     backups: BackupService,
     snapshots: Arc<SnapshotService>,
+    index_stamps: look_ups::KnownStamps,
     quick_start: Arc<QuickStart>,
 }
 
@@ -173,6 +175,7 @@ impl Api {
             lags,
             key_claims,
             backups: BackupService::default(),
+            index_stamps: Default::default(),
             quick_start: Arc::default(),
         })
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use kore_model::{Collection, RaftGroupId, StreamId};
 use kore_node::{LocalReplicaStatus, WorkerStatus};
-use kore_wire::{CollectionSizes, NodeSizes};
+use kore_wire::{CollectionSizes, IndexSizes, NodeSizes};
 
 use super::Api;
 
@@ -23,8 +23,13 @@ impl Api {
             node.events
                 .stream_sizes_on(|it| groups.binary_search(&node.layout.group_of(it)).is_ok())
         });
+        let mut led_indexes = IndexSizes::new();
+        for (table, name, size) in led.values().flat_map(|it| &it.index_sizes) {
+            let sum = led_indexes.entry((*table, name.clone())).or_default();
+            *sum = sum.plus(*size);
+        }
         let led = add_tables(streams.await.unwrap_or_default(), &led);
-        NodeSizes { held: self.held_sizes(&statuses), led, led_groups }
+        NodeSizes { held: self.held_sizes(&statuses), led, led_groups, led_indexes }
     }
 
     pub(super) async fn worker_statuses(&self) -> Vec<WorkerStatus> {

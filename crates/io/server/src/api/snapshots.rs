@@ -70,6 +70,9 @@ impl Api {
         cost: RequestCost,
     ) -> Result<Response, NotAttempted> {
         let (deadline, table) = (Instant::now() + options.timeout, scan.table.clone());
+        if scan.is_look_up() {
+            return self.look_up(principal, scan, options).await;
+        }
         if scan.needs_cut() {
             limits::check_scan(&scan)?;
             if scan.partition != PartitionId(0) {

@@ -82,6 +82,7 @@ fn reason_index(why: &NotAttempted) -> usize {
         NotAttempted::Contended => 2,
         NotAttempted::Unavailable { .. }
         | NotAttempted::EventsMissing { .. }
+        | NotAttempted::IndexBuilding { .. }
         | NotAttempted::TierUnreadable { .. } => 3,
         NotAttempted::DiskFull => 4,
         NotAttempted::NearLimit { resource: Resource::Memory, .. } => 5,

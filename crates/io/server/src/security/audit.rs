@@ -219,6 +219,10 @@ pub fn describe_change(change: &MetadataChange) -> String {
         | MetadataChange::CreateOrderedTable { table, changes: Some((stream, _)) } => {
             format!("create table {table} with change stream {stream}")
         }
+        MetadataChange::CreateIndex { table, name, definition } => {
+            format!("create index {name} of {table} on {definition}")
+        }
+        MetadataChange::DropIndex { table, name } => format!("drop index {name} of {table}"),
         MetadataChange::DropTable { name } => format!("drop table {name}"),
         MetadataChange::CreateStream { name, .. } | MetadataChange::CreateTopic { name, .. } => {
             format!("create stream {name}")

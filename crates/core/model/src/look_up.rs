@@ -1,0 +1,156 @@
+//! Makes one page of a look-up, as of one instant, from the parts of all Raft groups. It only says which
+//! requests to send, so the server and the simulator run the same rounds. See `journal/indexes.md`.
+//!
+//! Each part comes with an [`IndexStamp`]. An attempt compares those with stamps that arrived *before it
+//! began*. If no part's entries have changed since then, each part is what its group held when the attempt
+//! began. A batch that had committed by then had voted on all its groups, and a part waits for such votes.
+//! So the page has exactly those batches, and no writer was paused for it. Otherwise the next attempt has
+//! newer stamps. Only a range that keeps changing needs a snapshot.
+//!
+//! A part's row has its entry's values as its key, and its stored key as its routing key. So a
+//! [`PageMerge`] puts the rows in the index's order.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::query::{CompiledQuery, Query};
+use crate::{
+    IndexDefinition, Invalid, Layout, NotAttempted, PageMerge, PartitionId, Scan, ScanDetail,
+    ScanPage, ScanView, ScannedRow, SnapshotId, limits, unqualify,
+};
+
+/// An attempt takes a round trip, and a snapshot may wait two seconds for its turn.
+const ATTEMPTS_MAX: u32 = 8;
+
+/// Where one replica's index stood when it gave a part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexStamp {
+    /// The [`IndexDefinition::digest`].
+    pub definition: u32,
+    /// Names the replica's copy of the index, whose changes the next two count.
+    pub build: u64,
+    pub changes: u64,
+    /// The entries that the part examined have had no later change than this.
+    pub last_change: u64,
+}
+
+/// The latest stamp from each Raft group, by its first partition. A node keeps them between look-ups, so
+/// that one attempt is usually enough.
+pub type IndexStamps = BTreeMap<PartitionId, IndexStamp>;
+
+/// A page of a look-up that is being gathered.
+#[derive(Clone, Debug)]
+pub struct LookUp {
+    /// The caller's scan, with its cursor as the groups take it.
+    scan: Scan,
+    query: CompiledQuery,
+    definition: u32,
+    layout: Layout,
+    merge: PageMerge,
+    /// The stamps that had arrived when this attempt began.
+    earlier: IndexStamps,
+    latest: IndexStamps,
+    has_changed: bool,
+    attempts: u32,
+}
+
+/// What follows a round of a [`LookUp`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LookUpProgress {
+    NextRound,
+    /// Take a snapshot of the table, and pass it to [`LookUp::read_snapshot`].
+    NeedsSnapshot,
+    Complete,
+}
+
+impl LookUp {
+    /// `stamps` must have arrived before this call.
+    pub fn new(
+        mut scan: Scan,
+        definition: &IndexDefinition,
+        layout: Layout,
+        stamps: IndexStamps,
+    ) -> Result<Self, Invalid> {
+        limits::check_scan(&scan)?;
+        let (query, definition) = (scan.query.compile()?, definition.digest());
+        if !scan.cursor.is_empty() {
+            let why =
+                "that cursor is of an earlier index with this name, so start the look-up again";
+            let rest = scan.cursor.strip_prefix(&definition.to_be_bytes());
+            scan.cursor = scan.cursor.slice_ref(rest.ok_or(Invalid::Malformed(why.into()))?);
+        }
+        let (merge, earlier) = (new_merge(&scan, ScanView::Live, layout), stamps.clone());
+        let (latest, has_changed, attempts) = (stamps, false, 1);
+        Ok(Self { scan, query, definition, layout, merge, earlier, latest, has_changed, attempts })
+    }
+
+    /// The requests of the next round.
+    pub fn requests(&self) -> impl Iterator<Item = &Scan> {
+        self.merge.requests()
+    }
+
+    /// Takes the answer to the request that names this partition. It fails if the group has another
+    /// definition, because one of the two maps is behind.
+    pub fn add(&mut self, partition: PartitionId, part: ScanPage) -> Result<(), NotAttempted> {
+        let stamp = part.index_stamp.filter(|it| it.definition == self.definition);
+        let stamp = stamp.ok_or(NotAttempted::IndexBuilding { partition })?;
+        let is_unchanged = (self.earlier.get(&partition))
+            .is_some_and(|it| it.build == stamp.build && stamp.last_change <= it.changes);
+        self.has_changed |= !is_unchanged && self.scan.view == ScanView::NewSnapshot;
+        self.latest.insert(partition, stamp);
+        self.merge.add(partition, part);
+        Ok(())
+    }
+
+    /// Call this after each round's answers. If it `is_late`, the page may end early.
+    pub fn end_round(&mut self, is_late: bool) -> LookUpProgress {
+        if self.has_changed && self.attempts == ATTEMPTS_MAX {
+            return LookUpProgress::NeedsSnapshot;
+        }
+        if std::mem::take(&mut self.has_changed) {
+            (self.earlier, self.attempts) = (self.latest.clone(), self.attempts + 1);
+            self.merge = new_merge(&self.scan, ScanView::Live, self.layout);
+            return LookUpProgress::NextRound;
+        }
+        self.merge.end_round(is_late);
+        match self.requests().next() {
+            Some(_) => LookUpProgress::NextRound,
+            None => LookUpProgress::Complete,
+        }
+    }
+
+    /// Begins again, in a snapshot that was asked for after the look-up began.
+    pub fn read_snapshot(&mut self, id: SnapshotId) {
+        (self.scan.view, self.has_changed) = (ScanView::Snapshot(id), false);
+        self.merge = new_merge(&self.scan, self.scan.view, self.layout);
+    }
+
+    /// The stamps for the next look-up in this index.
+    pub fn stamps(&self) -> &IndexStamps {
+        &self.latest
+    }
+
+    /// It must be [complete](LookUpProgress::Complete).
+    pub fn finish(self) -> ScanPage {
+        let mut page = self.merge.finish();
+        for ScannedRow { key, routing_key, row, value_bytes } in &mut page.rows {
+            let stored = routing_key.take().unwrap_or_default();
+            let (bytes, route) = unqualify(&stored);
+            (*key, *routing_key) = (stored.slice_ref(bytes), route.map(|it| stored.slice_ref(it)));
+            if self.scan.detail == ScanDetail::Keys {
+                row.value = Bytes::new();
+            } else if let Some(fields) = self.query.project(&row.value) {
+                (*value_bytes, row.value) = (fields.len() as u32, fields.into());
+            }
+        }
+        let cursor = [&self.definition.to_be_bytes()[..], &page.cursor].concat().into();
+        ScanPage { cursor, scan_digest: self.scan.digest(), snapshot: None, ..page }
+    }
+}
+
+fn new_merge(scan: &Scan, view: ScanView, layout: Layout) -> PageMerge {
+    let query = Query { select: Vec::new(), ..scan.query.clone() };
+    PageMerge::new(Scan { view, query, ..scan.clone() }, layout)
+}
