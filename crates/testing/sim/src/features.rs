@@ -19,6 +19,9 @@ pub struct Features {
     /// Add transfers, and scans that must each see one instant of them
     #[arg(long)]
     pub snapshots: bool,
+    /// Add indexes, and look-ups whose pages must each see one instant of the batches
+    #[arg(long)]
+    pub indexes: bool,
     /// Add Kafka's transactions, whose requests are delayed, repeated and reordered
     #[arg(long)]
     pub transactions: bool,
@@ -61,6 +64,7 @@ impl Features {
             memory: draw() && recovery,
             relays: draw(),
             upgrades: draw(),
+            indexes: draw(),
         }
     }
 }

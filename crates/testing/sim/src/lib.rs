@@ -7,19 +7,20 @@
 //!
 //! - `cluster` simulates the machines and the network, and drives the workers.
 //! - `world` adds the clients, and records what they send and get back.
-//! - `workload`, `traffic`, `consumers`, `timers` and `snapshot_scans` make the requests, and
-//!   `nemesis` injects the
-//!   faults.
+//! - `workload`, `traffic`, `consumers`, `timers`, `snapshot_scans` and `look_ups` make the
+//!   requests, and `nemesis` injects the faults.
 //! - `oracle` checks the recorded history against Kore's guarantees.
 //! - `backup` is a second kind of run, which takes backups and restores them.
 //! - `moves` is a third, in which a host forgets while a partition moves.
 
+mod aside;
 mod backup;
 mod cluster;
 mod consumers;
 mod features;
 mod keyed_writer;
 mod later_writes;
+mod look_ups;
 pub mod lost_majority;
 mod misplaced_trust;
 mod moves;
@@ -50,8 +51,8 @@ pub use nemesis::Fault;
 pub use oracle::{CopyId, History, Judgement, OperationId, Violation};
 pub use rng::SimRng;
 pub use run::{
-    Report, run, run_mixed, run_with, run_with_backups, run_with_follower, run_with_moves,
-    run_with_promotions, run_with_switch, run_with_tier,
+    Report, run, run_mixed, run_with, run_with_backups, run_with_follower,
+    run_with_indexed_backups, run_with_moves, run_with_promotions, run_with_switch, run_with_tier,
 };
 pub use schedule::{Time, wall_clock};
 pub use shape::{Ntp, Shape};

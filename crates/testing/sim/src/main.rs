@@ -40,6 +40,9 @@ struct Args {
     /// Take backups under the faults, and restore and check some of them
     #[arg(long, conflicts_with_all = ["Features", "mixed"])]
     backups: bool,
+    /// Add look-ups in indexes, which each restored cluster must answer too
+    #[arg(long, requires = "backups", conflicts_with_all = ["follow", "switch", "promotions"])]
+    indexed: bool,
     /// Make them one continuous backup
     #[arg(long, requires = "backups")]
     follow: bool,
@@ -61,6 +64,7 @@ impl Args {
             Self { promotions: true, .. } => kore_sim::run_with_promotions(seed, self.trace),
             Self { switch: true, .. } => kore_sim::run_with_switch(seed, self.trace),
             Self { follow: true, .. } => kore_sim::run_with_follower(seed, self.trace),
+            Self { indexed: true, .. } => kore_sim::run_with_indexed_backups(seed, self.trace),
             Self { backups: true, .. } => kore_sim::run_with_backups(seed, self.trace),
             Self { moves: true, .. } => kore_sim::run_with_moves(seed, self.trace),
             Self { mixed: true, .. } => kore_sim::run_mixed(seed, self.trace),
@@ -124,6 +128,9 @@ fn summarise(report: &Report, with_paths: bool) {
     }
     if report.scans > 0 {
         println!("Snapshot scans that were exact: {}", report.scans);
+    }
+    if report.look_ups > 0 {
+        println!("Pages of look-ups that were exact: {}", report.look_ups);
     }
     if report.transactions > 0 {
         println!("Kafka transactions that committed: {}", report.transactions);

@@ -9,6 +9,7 @@ use tracing::{Level, info};
 
 use crate::consumers::Consumers;
 use crate::keyed_writer::KeyedWriter;
+use crate::look_ups::LookUps;
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
@@ -55,6 +56,8 @@ pub struct Report {
     pub backups: u64,
     /// How many snapshot scans were read to their end, and checked.
     pub scans: u64,
+    /// How many pages of look-ups were checked.
+    pub look_ups: u64,
     pub objects_deleted: u64,
 }
 
@@ -68,6 +71,7 @@ impl Report {
         self.timers_cancelled += other.timers_cancelled;
         self.backups += other.backups;
         self.scans += other.scans;
+        self.look_ups += other.look_ups;
         self.objects_deleted += other.objects_deleted;
         self.hash ^= other.hash;
         for (fault, count) in other.faults {
@@ -97,7 +101,13 @@ pub fn run_mixed(seed: u64, trace: Option<Level>) -> Judgement<Report> {
 
 /// Like [`run`], for a run that takes backups and restores them.
 pub fn run_with_backups(seed: u64, trace: Option<Level>) -> Judgement<Report> {
-    run_traced(trace, |_| crate::backup::simulate(seed, false))
+    run_traced(trace, |_| crate::backup::simulate(seed, Features::default()))
+}
+
+/// The same, with look-ups in indexes, which each restored cluster must answer too.
+pub fn run_with_indexed_backups(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    let features = Features { indexes: true, ..Features::default() };
+    run_traced(trace, |_| crate::backup::simulate(seed, features))
 }
 
 /// Like [`run`], for a run with a continuous backup, some of whose points it restores.
@@ -117,13 +127,10 @@ pub fn run_with_promotions(seed: u64, trace: Option<Level>) -> Judgement<Report>
 
 /// Like [`run`], with a tier. Every fourth seed ends with a recovery, and every fourth takes backups.
 pub fn run_with_tier(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    let features = Features { tier: true, ..Features::default() };
     match seed % 4 {
-        3 => run_traced(trace, |_| crate::backup::simulate(seed, true)),
-        rest => run_with(
-            Features { tier: true, recovery: rest == 2, ..Features::default() },
-            seed,
-            trace,
-        ),
+        3 => run_traced(trace, |_| crate::backup::simulate(seed, features)),
+        rest => run_with(Features { recovery: rest == 2, ..features }, seed, trace),
     }
 }
 
@@ -184,6 +191,7 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
     let mut timers = features.timers.then(|| Timers::new(seed, &mut world)).transpose()?;
     let scans = features.snapshots.then(|| SnapshotScans::new(seed, &mut world));
     let mut scans = scans.transpose()?;
+    let mut look_ups = features.indexes.then(|| LookUps::new(seed, &mut world)).transpose()?;
     let transactions = features.transactions.then(|| Transactions::new(seed, &mut world));
     let mut transactions = transactions.transpose()?;
     let mut traffic =
@@ -227,6 +235,7 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
         if let Some(scans) = &mut scans {
             scans.act(&mut world)?;
         }
+        look_ups.iter_mut().try_for_each(|it| it.act(&mut world))?;
         if let Some(transactions) = &mut transactions {
             transactions.act(&mut world);
         }
@@ -236,6 +245,10 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
     if let Some(scans) = &mut scans {
         world.recover()?;
         scans.judge(&mut world)?;
+    }
+    if let Some(look_ups) = &mut look_ups {
+        world.recover()?;
+        look_ups.judge(&mut world)?;
     }
     if shape.replicas() >= 3 && rng.percent(50) {
         world.recover()?;
@@ -315,6 +328,7 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
         backups: 0,
         objects_deleted: world.cluster.store.as_ref().map_or(0, |it| it.objects_deleted),
         scans: scans.map_or(0, |scans| scans.completed),
+        look_ups: look_ups.map_or(0, |it| it.pages),
     })
 }
 

@@ -404,7 +404,7 @@ impl Reader {
     }
 }
 
-fn step_answer(response: Option<Response>) -> Option<SnapshotAnswer> {
+pub fn step_answer(response: Option<Response>) -> Option<SnapshotAnswer> {
     if let Response::Snapshot(answer) = response? { Some(*answer) } else { None }
 }
 

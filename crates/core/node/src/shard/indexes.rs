@@ -14,6 +14,9 @@ use rand::Rng;
 
 use crate::context::Context;
 
+/// A slice of a build is about as much work as a slice of a checkpoint.
+const SLICE_BYTES_PER_STEP: usize = 64;
+
 /// The tables that have had an index at the last tick.
 #[derive(Debug, Default)]
 pub(super) struct IndexKeeper {
@@ -23,13 +26,15 @@ pub(super) struct IndexKeeper {
 impl IndexKeeper {
     pub fn tick(&mut self, state: &mut RaftGroupState, cx: &mut Context) {
         let (now, none) = (cx.now.instant, IndexDefinitions::new());
+        let slice_steps = (cx.state.config.slice_bytes / SLICE_BYTES_PER_STEP)
+            .clamp(1, RaftGroupState::SCAN_STEPS_MAX);
         self.tables.extend(cx.state.map.catalog.indexes.keys());
         self.tables.retain(|&table| {
             let memory = &cx.state.limits.memory;
             let may_build = cx.has_spare_memory()
                 && memory.may_spend(memory.spare())
                 && cx.state.scan_budget.has_room(now);
-            let steps_max = if may_build { RaftGroupState::SCAN_STEPS_MAX } else { 0 };
+            let steps_max = if may_build { slice_steps } else { 0 };
             let definitions = cx.state.map.catalog.indexes.get(&table);
             let (bytes, new_build) = (state.index_bytes(table), || cx.state.rng.random());
             let steps = state.keep_indexes(

@@ -22,6 +22,7 @@ use object_store::memory::InMemory;
 use tracing::info;
 
 use self::source::BackupRun;
+use crate::look_ups::LookUps;
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, OperationId, Violation, require};
 use crate::rng::SimRng;
@@ -55,12 +56,13 @@ struct Backups {
     batches: Vec<OperationId>,
 }
 
-pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
+pub fn simulate(seed: u64, features: Features) -> Judgement<Report> {
     let mut rng = SimRng::new(seed);
     let mut world = draw_world(seed, &mut rng)?;
-    if has_tier {
+    if features.tier {
         crate::tiering::add_tier(seed, &mut world)?;
     }
+    let mut look_ups = features.indexes.then(|| LookUps::new(seed, &mut world)).transpose()?;
     let mut traffic = draw_traffic(seed, &mut rng, &world);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     let mut backups = Backups::new(rng.fork());
@@ -69,6 +71,7 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
         world.step()?;
         traffic.act(&mut world)?;
         backups.act(&mut world, &mut traffic)?;
+        look_ups.iter_mut().try_for_each(|it| it.act(&mut world))?;
         nemesis.act(&mut world, &mut traffic);
     }
     // The backup that is under way is killed.
@@ -89,6 +92,7 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
         let mut restored = backups.restore(manifest, &world)?;
         world.history.judge_restore(*began, &restored.read_state(&world.history)?)?;
         backups.check_request_ids(&mut restored)?;
+        look_ups.iter_mut().try_for_each(|it| it.judge_copy(*began, &mut restored))?;
         hash ^= restored.cluster.hash();
     }
     let commits = world.history.commits() as u64;
@@ -112,6 +116,7 @@ pub fn simulate(seed: u64, has_tier: bool) -> Judgement<Report> {
         faults,
         hash,
         backups,
+        look_ups: look_ups.map_or(0, |it| it.pages),
         ..Report::default()
     })
 }
