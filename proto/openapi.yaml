@@ -253,6 +253,38 @@ paths:
                         total: { type: string, description: An exact decimal. }
                         left_out: { type: integer, format: int64, description: The matching rows that have no number there. }
         default: { $ref: "#/components/responses/NotAttempted" }
+  /v1/tables/{table}/indexes:
+    get:
+      operationId: listIndexes
+      summary: The table's secondary indexes, and how far each is built. It needs the control group.
+      parameters:
+        - { name: table, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: In order of their names. The numbers are of one copy, and are absent if the state is `unknown`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [indexes]
+                properties:
+                  indexes:
+                    type: array
+                    items:
+                      type: object
+                      required: [table, name, "on", where, state]
+                      properties:
+                        table: { type: string }
+                        name: { type: string }
+                        "on": { type: array, items: { type: string } }
+                        where: { type: [string, "null"] }
+                        state: { type: string, enum: [ready, building, unknown] }
+                        rows: { type: integer, format: int64 }
+                        filtered_out: { type: integer, format: int64, description: The rows that fail its `where`. }
+                        left_out: { type: integer, format: int64, description: "The other rows whose value is not JSON, or lacks a field." }
+                        unvisited: { type: integer, format: int64, description: The rows that the build has yet to visit. }
+                        bytes: { type: integer, format: int64, description: About how much memory it takes. }
+        default: { $ref: "#/components/responses/NotAttempted" }
   /v1/streams:
     get:
       operationId: listStreams

@@ -5,7 +5,6 @@
 //! A look-up therefore judges each row by its whole filter. See `journal/indexes.md`.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,6 +60,24 @@ pub struct IndexSize {
     pub bytes: u64,
 }
 
+/// A secondary index, and how far its build has come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexStatus {
+    pub table: Name,
+    pub name: Name,
+    pub definition: IndexDefinition,
+    /// That of one copy. It is `None` unless the leader of every partition answers, which needs the
+    /// right to read the cluster.
+    pub size: Option<IndexSize>,
+}
+
+impl IndexStatus {
+    /// Whether every leader has visited all its rows, and so serves look-ups.
+    pub fn is_ready(&self) -> bool {
+        self.size.is_some_and(|it| it.unvisited == 0)
+    }
+}
+
 /// The entries that a look-up has yet to examine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexRange {
@@ -107,13 +124,10 @@ impl IndexDefinition {
         let texts = self.fields.iter().map(String::as_str).chain(filter);
         texts.fold(0, |seed, text| xxh3_64_with_seed(text.as_bytes(), seed)) as u32
     }
-}
 
-impl fmt::Display for IndexDefinition {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.fields.join(","))?;
-        let mut words = std::iter::once("where").chain(std::iter::repeat("and"));
-        self.filter.iter().zip(&mut words).try_for_each(|(it, word)| write!(f, " {word} {it}"))
+    /// Its filter as a person writes it, if it has one.
+    pub fn filter_text(&self) -> Option<String> {
+        self.filter.iter().map(Predicate::to_string).reduce(|all, it| format!("{all} and {it}"))
     }
 }
 

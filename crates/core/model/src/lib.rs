@@ -70,7 +70,7 @@ pub use ids::{
     TableId, Term, Version,
 };
 pub use index::{
-    CompiledIndex, IndexDefinition, IndexDefinitions, IndexRange, IndexSize, Membership,
+    CompiledIndex, IndexDefinition, IndexDefinitions, IndexRange, IndexSize, IndexStatus, Membership,
 };
 pub use key_placement::{KeyClaim, KeyPlacement};
 pub use layout::{EndOffsets, EventLogId, Layout};

@@ -1,28 +1,10 @@
 //! Creates, lists and drops secondary indexes. A look-up is a scan [that names one](crate::Scan::using_index).
 
 use kore_control::MetadataChange;
-use kore_model::{IndexDefinition, IndexSize, Name};
+use kore_model::{IndexDefinition, IndexSize, IndexStatus, Name};
 use kore_wire::NodeSizes;
 
 use crate::{Client, Error};
-
-/// A secondary index, and how far its build has come.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct IndexStatus {
-    pub table: Name,
-    pub name: Name,
-    pub definition: IndexDefinition,
-    /// That of one copy. It is `None` unless the leader of every partition answers, which needs the
-    /// right to read the cluster.
-    pub size: Option<IndexSize>,
-}
-
-impl IndexStatus {
-    /// Whether every leader has visited all its rows, and so serves look-ups.
-    pub fn is_ready(&self) -> bool {
-        self.size.is_some_and(|it| it.unvisited == 0)
-    }
-}
 
 impl Client {
     /// Defines an index. The nodes build it after this returns, and refuse look-ups until it is whole.
@@ -44,12 +26,12 @@ impl Client {
         self.change(MetadataChange::DropIndex { table: table.into(), name: name.into() }).await
     }
 
-    /// Lists the indexes of all tables. It needs the control group.
-    pub async fn indexes(&self) -> Result<Vec<IndexStatus>, Error> {
+    /// Lists the indexes of one table, or of all. It needs the control group.
+    pub async fn indexes(&self, only: Option<&Name>) -> Result<Vec<IndexStatus>, Error> {
         let (map, nodes) = (self.latest_map().await?, self.leaders_sizes().await);
         let nodes = nodes.filter(|it| NodeSizes::total(it, map.layout()).is_some());
-        let mut list = Vec::new();
-        for (table, id) in &map.catalog.tables {
+        let (only, mut list) = (only.map(|it| map.catalog.table(it)).transpose()?, Vec::new());
+        for (table, id) in map.catalog.tables.iter().filter(|it| only.is_none_or(|id| id == *it.1)) {
             for (name, definition) in map.catalog.indexes.get(id).cloned().unwrap_or_default() {
                 let key = (*id, name.clone());
                 let add =

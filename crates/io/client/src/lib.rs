@@ -57,7 +57,6 @@ pub use group::{
     Attempt, AttemptError, Consumer, ConsumerBuilder, DeadLetter, EventError, EventFailure,
     GroupPartitionStatus, GroupStatus, Polled, Processor, Progress, RetryPolicy,
 };
-pub use indexes::IndexStatus;
 pub use kore_control::{ClusterMap, NodeState, StreamChange};
 pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
 pub use kore_model::changes::{Change, ChangeKind};
@@ -68,7 +67,7 @@ pub use kore_model::group::{
 pub use kore_model::query::{Comparison, Decimal, Predicate, Query, Sum, Totals};
 pub use kore_model::{
     AbortReason, Add, Append, Batch, Condition, Event, EventOffset, Expect, FinalOutcome,
-    FoundState, GeneratedId, Generation, Header, IndexDefinition, IndexSize, Invalid, Key,
+    FoundState, GeneratedId, Generation, Header, IndexDefinition, IndexSize, IndexStatus, Invalid, Key,
     Mutation, Name, NodeId, NotAttempted, Offset, OffsetCommit, Outcome, PartitionCommit,
     PartitionId, Receipt, RequestId, Resource, Retention, Row, Scan, ScanDetail, ScanSpan,
     ScanView, ScannedRow, StreamInfo, StreamPartition, Timestamp, UnknownOutcome, Version, Write,

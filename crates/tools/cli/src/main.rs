@@ -14,6 +14,7 @@ mod dev;
 mod discovery;
 mod failure;
 mod group;
+mod index;
 mod input;
 mod kernel;
 mod names;
@@ -86,6 +87,9 @@ A node with an empty directory joins its seeds' cluster as a new member. It foun
     /// Create tables, and read and write their keys
     #[command(after_help = "Example:\n  kore table put orders order/7 paid --if-absent")]
     Table(Noun<table::Verb>),
+    /// Create, list and drop the indexes that find a table's rows by their JSON fields
+    #[command(after_help = "Example:\n  kore index create orders by-merchant --on /merchant,/time")]
+    Index(Noun<index::Verb>),
     /// Create streams, and append and read their events
     #[command(after_help = "Example:\n  kore stream tail payments --since 5m")]
     Stream(Noun<stream::Verb>),
@@ -160,6 +164,7 @@ impl Command {
             Self::Dev(args) => block_on(args.run(output)),
             Self::Serve(args) => serve::run(*args),
             Self::Table(noun) => block_on(noun.verb.run(&noun.connection, output)),
+            Self::Index(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Stream(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Batch(args) => block_on(args.run(output)),
             Self::Group(noun) => block_on(noun.verb.run(&noun.connection, output)),

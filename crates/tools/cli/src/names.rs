@@ -1,4 +1,4 @@
-//! Reports the outcome of creating or dropping a table, a stream or a group.
+//! Reports the outcome of creating or dropping a table, an index, a stream or a group.
 
 use std::fmt;
 
@@ -13,7 +13,7 @@ use crate::output::Output;
 pub struct Change {
     /// `created`, `altered`, `dropped` or `deleted`.
     pub outcome: &'static str,
-    /// `table`, `stream` or `group`.
+    /// `table`, `index`, `stream` or `group`.
     pub kind: &'static str,
     pub name: Name,
 }

@@ -150,6 +150,43 @@ proptest! {
     }
 }
 
+proptest! {
+    /// The index is built a little at a time, between writes that move rows to other slots.
+    #[test]
+    fn a_secondary_index_has_exactly_the_rows_with_its_field(steps in steps()) {
+        let (mut table, mut versions) = (Table::new(Layout::new(1, None)), (1..).map(Version));
+        let definitions = [("i".into(), kore_model::IndexDefinition::on(["/n"]))].into();
+        let mut dropped = DroppedOrders::default();
+        for (now, (step, first, count, n)) in (1..).map(Timestamp).zip(steps) {
+            let instant = kore_model::Instant::default() + std::time::Duration::from_millis(300 * now.0);
+            table.follow_definitions(&definitions, &mut dropped, instant, || now.0);
+            let keys = (first..first + count).step_by(n).map(u16::to_be_bytes);
+            match step {
+                Step::Put { len, ttl } => for (key, version) in keys.zip(&mut versions) {
+                    let (expires, name) = (ttl.map(|ttl| Timestamp(now.0 + ttl)), ["n", "n", "m"][n - 1]);
+                    let value = format!("{{\"{name}\":{}}}{}", count % 3, " ".repeat(len));
+                    table.put(RowRef { key: &key, version, expires, value: value.as_bytes() });
+                },
+                Step::Delete => keys.for_each(|key| _ = table.delete(&key)),
+                Step::Expire { limit } if n == 1 => table.move_expiries(|_| 1 << (limit % 20)),
+                Step::Expire { limit } => _ = table.expire(now, DeletionDelays::NONE, limit, |_, _| true, UNSEEN),
+                Step::Save { limit } => _ = table.build_indexes(limit / 4),
+                Step::MarkAllDirty => table.follow_definitions(&BTreeMap::new(), &mut dropped, instant, || 0),
+            }
+            let mut finished = table.clone();
+            finished.follow_definitions(&definitions, &mut dropped, instant, || 0);
+            finished.build_indexes(usize::MAX);
+            let (index, all) = (&finished.secondary_indexes()[0], rows(&table));
+            let entries = index.range((std::ops::Bound::Unbounded, std::ops::Bound::Unbounded));
+            let indexed = entries.filter(|it| !it.1.is_tombstone).map(|(bytes, it)| &bytes[it.split.into()..]);
+            let mut wanted = Vec::from_iter(all.iter().filter(|it| it.1.value[2] == b'n'));
+            wanted.sort_by_key(|it| it.1.value[5]);
+            prop_assert!(indexed.eq(wanted.iter().map(|it| &it.0[..])));
+            prop_assert_eq!((index.size().rows, index.size().visited()), (wanted.len() as u64, all.len() as u64));
+        }
+    }
+}
+
 /// About ten pairs of a row that goes and one that stays have the same 32 bits of hash.
 #[test]
 fn a_sweep_tells_apart_rows_whose_keys_have_the_same_hash() {

@@ -220,7 +220,9 @@ pub fn describe_change(change: &MetadataChange) -> String {
             format!("create table {table} with change stream {stream}")
         }
         MetadataChange::CreateIndex { table, name, definition } => {
-            format!("create index {name} of {table} on {definition}")
+            let filter = definition.filter_text().map(|it| format!(" where {it}"));
+            let (on, filter) = (definition.fields.join(","), filter.unwrap_or_default());
+            format!("create index {name} of {table} on {on}{filter}")
         }
         MetadataChange::DropIndex { table, name } => format!("drop index {name} of {table}"),
         MetadataChange::DropTable { name } => format!("drop table {name}"),

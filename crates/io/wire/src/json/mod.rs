@@ -3,4 +3,5 @@
 pub mod data;
 pub mod document;
 pub mod duration;
+pub mod indexes;
 pub mod totals;

@@ -47,6 +47,20 @@ fn every_scan_sees_one_instant_of_the_transfers() {
 }
 
 #[test]
+fn every_page_of_a_look_up_sees_one_instant_of_the_batches() {
+    let report = pass_with("--indexes", Features { indexes: true, ..Features::default() }, 40);
+    assert!(report.look_ups > 10 * report.runs, "{report:?}");
+    for path in ["a look-up read a snapshot", "a look-up met an index that was not whole"] {
+        assert!(report.rare_paths.contains_key(path), "it never happened that {path}");
+    }
+}
+
+#[test]
+fn a_restored_cluster_answers_look_ups_as_of_one_instant() {
+    pass("--backups --indexed", 0..12, kore_sim::run_with_indexed_backups);
+}
+
+#[test]
 fn kafka_transactions_process_each_offset_exactly_once() {
     let features = Features { transactions: true, ..Features::default() };
     let report = pass_with("--transactions", features, 120);

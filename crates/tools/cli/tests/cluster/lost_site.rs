@@ -210,6 +210,7 @@ async fn a_fenced_cluster_changes_no_table_stream_or_user_until_the_fence_is_lif
     let changes = [
         "table create later".to_owned(),
         "table create ordered --ordered".into(),
+        format!("index create {TABLE} later --on /a --no-wait"),
         "stream create later".into(),
         format!("stream alter {STREAM} --quota 1GiB"),
         format!("stream drop {STREAM} --yes"),

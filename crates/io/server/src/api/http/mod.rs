@@ -8,6 +8,7 @@
 mod console;
 mod error;
 mod guard;
+mod indexes;
 mod keyed_events;
 mod listener;
 mod metering;
@@ -116,6 +117,7 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
         .route("/v1/tables/{table}/keys/{*key}", get(tables::get))
         .route("/v1/tables/{table}/rows", get(scans::page))
         .route("/v1/tables/{table}/count", get(scans::count))
+        .route("/v1/tables/{table}/indexes", get(indexes::list))
         .route("/v1/streams", get(streams::list))
         .route("/v1/streams/{stream}/partitions/{partition}/events", get(streams::page))
         .route("/v1/streams/{stream}/events", get(keyed_events::search))

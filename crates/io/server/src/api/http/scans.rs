@@ -187,7 +187,7 @@ fn admit(
 }
 
 /// A scan changes nothing, so its outcome is never unknown.
-fn failure(error: Error) -> HttpError {
+pub fn failure(error: Error) -> HttpError {
     match error {
         Error::NotAttempted(why) => why.into(),
         _ => NotAttempted::Unavailable { partition: None }.into(),

@@ -28,10 +28,11 @@ const CLUSTER_ROUTES: [&str; 14] = [
     "/readyz/strict",
 ];
 /// They need a right on what they name.
-pub const DATA_ROUTES: [&str; 7] = [
+pub const DATA_ROUTES: [&str; 8] = [
     "/v1/batch",
     "/v1/tables/{table}/rows",
     "/v1/tables/{table}/count",
+    "/v1/tables/{table}/indexes",
     "/v1/tables/{table}/keys/{key}",
     "/v1/streams/{stream}/partitions/{partition}/events",
     "/v1/streams/{stream}/tail",

@@ -132,6 +132,11 @@ pub fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     let scan = || Request::Scan(kore_model::Scan::new(TABLE).into());
     let merged = || Request::Scan(kore_model::Scan::new(TABLE).reversed().live().into());
     let ordered = MetadataChange::CreateOrderedTable { table: "new".into(), changes: None };
+    let look_up = || Request::Scan(kore_model::Scan::new(TABLE).using_index("i").into());
+    let (table, name) = (kore_model::Name::from(TABLE), kore_model::Name::from("i"));
+    let drop_index = MetadataChange::DropIndex { table: table.clone(), name: name.clone() };
+    let definition = kore_model::IndexDefinition::on(["/a"]);
+    let create_index = MetadataChange::CreateIndex { table, name, definition };
     let id = || RequestId::chosen("pay/7".into(), std::time::SystemTime::now(), 10 * TEST_TIMEOUT);
     let (table, stream) = ("new".into(), TABLE.into());
     let with_changes = MetadataChange::CreateTableWithChanges { table, stream, retention };
@@ -151,6 +156,10 @@ pub fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Pipeline(scan()), Some("read:table:orders")),
         (Rpc::Call(merged()), Some("read:table:orders")),
         (Rpc::Pipeline(merged()), Some("read:table:orders")),
+        (Rpc::Call(look_up()), Some("read:table:orders")),
+        (Rpc::Pipeline(look_up()), Some("read:table:orders")),
+        (Rpc::AlterCluster(create_index), Some("admin:table:orders")),
+        (Rpc::AlterCluster(drop_index), Some("admin:table:orders")),
         (Rpc::AlterCluster(ordered), Some("admin:table:new")),
         (Rpc::Call(Request::Inspect(id())), None),
         (Rpc::Call(Request::Cancel(id())), None),
