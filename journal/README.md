@@ -27,6 +27,7 @@ Read these five first:
 | [inspecting-outcomes](inspecting-outcomes.md) | How does a restarted caller learn whether its batch committed? | It inspects the request ID, or cancels it to make "no" final. | Stands. `first-send` replaces its rule for late cancellations. |
 | [first-send](first-send.md) | What keeps a late retry under a chosen ID from running again? | The ID has the date of its first send, and only its partition judges it. | Stands. |
 | [ordered-tables](ordered-tables.md) | How are the last 50 rows found quickly? | Replicas keep the indexes of scans, and a node merges the groups' pages. | Stands. |
+| [indexes](indexes.md) | How are rows found by a field? | Each replica derives an index from its rows. A page is read again unless no group's part has changed since before it was asked for. | Stands. |
 | [scans](scans.md) | How is a hash table listed? | From an ordered index that exists only while it is used, a bounded step for each request. | Stands. |
 | [table-snapshots](table-snapshots.md) | How does a scan see whole batches? | Leaders pause for one round trip, every replica keeps old rows, and each home settles what was undecided. | Stands. |
 | [change-streams](change-streams.md) | How does a table publish its changes and expiries? | The command that changes a row publishes the event, on the same partition. | Stands. |
