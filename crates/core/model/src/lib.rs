@@ -70,7 +70,8 @@ pub use ids::{
     TableId, Term, Version,
 };
 pub use index::{
-    CompiledIndex, IndexDefinition, IndexDefinitions, IndexRange, IndexSize, IndexStatus, Membership,
+    CompiledIndex, IndexDefinition, IndexDefinitions, IndexRange, IndexSize, IndexStatus,
+    Membership,
 };
 pub use key_placement::{KeyClaim, KeyPlacement};
 pub use layout::{EndOffsets, EventLogId, Layout};

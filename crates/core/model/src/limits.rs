@@ -218,8 +218,14 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
     if let Some(index) = &scan.query.index {
         check_name_size(index)?;
         match (scan.view, scan.is_look_up()) {
-            (ScanView::Live, _) | (ScanView::NewSnapshot, true) | (ScanView::Snapshot(_), false) => {}
-            _ => return malformed("each page of a look-up is of its own instant, and keeps no snapshot"),
+            (ScanView::Live, _)
+            | (ScanView::NewSnapshot, true)
+            | (ScanView::Snapshot(_), false) => {}
+            _ => {
+                return malformed(
+                    "each page of a look-up is of its own instant, and keeps no snapshot",
+                );
+            }
         }
     }
     let lease_ms = |lease: Duration| usize::try_from(lease.as_millis()).unwrap_or(usize::MAX);

@@ -15,7 +15,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::query::{CompiledQuery, Query};
 use crate::{
     IndexDefinition, Invalid, Layout, NotAttempted, PageMerge, PartitionId, Scan, ScanDetail,
     ScanPage, ScanView, ScannedRow, SnapshotId, limits, unqualify,
@@ -45,7 +44,6 @@ pub type IndexStamps = BTreeMap<PartitionId, IndexStamp>;
 pub struct LookUp {
     /// The caller's scan, with its cursor as the groups take it.
     scan: Scan,
-    query: CompiledQuery,
     definition: u32,
     layout: Layout,
     merge: PageMerge,
@@ -74,7 +72,7 @@ impl LookUp {
         stamps: IndexStamps,
     ) -> Result<Self, Invalid> {
         limits::check_scan(&scan)?;
-        let (query, definition) = (scan.query.compile()?, definition.digest());
+        let definition = definition.digest();
         if !scan.cursor.is_empty() {
             let why =
                 "that cursor is of an earlier index with this name, so start the look-up again";
@@ -83,7 +81,7 @@ impl LookUp {
         }
         let (merge, earlier) = (new_merge(&scan, ScanView::Live, layout), stamps.clone());
         let (latest, has_changed, attempts) = (stamps, false, 1);
-        Ok(Self { scan, query, definition, layout, merge, earlier, latest, has_changed, attempts })
+        Ok(Self { scan, definition, layout, merge, earlier, latest, has_changed, attempts })
     }
 
     /// The requests of the next round.
@@ -135,14 +133,12 @@ impl LookUp {
     /// It must be [complete](LookUpProgress::Complete).
     pub fn finish(self) -> ScanPage {
         let mut page = self.merge.finish();
-        for ScannedRow { key, routing_key, row, value_bytes } in &mut page.rows {
+        for ScannedRow { key, routing_key, row, .. } in &mut page.rows {
             let stored = routing_key.take().unwrap_or_default();
             let (bytes, route) = unqualify(&stored);
             (*key, *routing_key) = (stored.slice_ref(bytes), route.map(|it| stored.slice_ref(it)));
             if self.scan.detail == ScanDetail::Keys {
                 row.value = Bytes::new();
-            } else if let Some(fields) = self.query.project(&row.value) {
-                (*value_bytes, row.value) = (fields.len() as u32, fields.into());
             }
         }
         let cursor = [&self.definition.to_be_bytes()[..], &page.cursor].concat().into();
@@ -151,6 +147,5 @@ impl LookUp {
 }
 
 fn new_merge(scan: &Scan, view: ScanView, layout: Layout) -> PageMerge {
-    let query = Query { select: Vec::new(), ..scan.query.clone() };
-    PageMerge::new(Scan { view, query, ..scan.clone() }, layout)
+    PageMerge::new(Scan { view, ..scan.clone() }, layout)
 }

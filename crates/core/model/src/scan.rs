@@ -279,7 +279,9 @@ impl Scan {
             }
             span => span == ScanSpan::Table,
         };
-        self.merges_totals() || self.is_look_up() || (wants_order && self.routing_key.is_none() && self.has_rows())
+        self.merges_totals()
+            || self.is_look_up()
+            || (wants_order && self.routing_key.is_none() && self.has_rows())
     }
 
     /// Whether it asks for the [totals of all partitions](crate::TotalsMerge).

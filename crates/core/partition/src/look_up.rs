@@ -202,7 +202,12 @@ fn read_part(
         if snapshot.is_none() && time.is_overdue(row) {
             return PageRead::Overdue(steps);
         }
-        let row = entry_row(entry_values, row, scan);
+        let fields = query.project(row.value);
+        let row = entry_row(
+            entry_values,
+            RowRef { value: fields.as_deref().unwrap_or(row.value), ..row },
+            scan,
+        );
         page_bytes += bytes.len() + row.row.value.len();
         page.rows.push(row);
     }

@@ -31,7 +31,8 @@ impl Client {
         let (map, nodes) = (self.latest_map().await?, self.leaders_sizes().await);
         let nodes = nodes.filter(|it| NodeSizes::total(it, map.layout()).is_some());
         let (only, mut list) = (only.map(|it| map.catalog.table(it)).transpose()?, Vec::new());
-        for (table, id) in map.catalog.tables.iter().filter(|it| only.is_none_or(|id| id == *it.1)) {
+        for (table, id) in map.catalog.tables.iter().filter(|it| only.is_none_or(|id| id == *it.1))
+        {
             for (name, definition) in map.catalog.indexes.get(id).cloned().unwrap_or_default() {
                 let key = (*id, name.clone());
                 let add =

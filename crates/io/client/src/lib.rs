@@ -67,8 +67,8 @@ pub use kore_model::group::{
 pub use kore_model::query::{Comparison, Decimal, Predicate, Query, Sum, Totals};
 pub use kore_model::{
     AbortReason, Add, Append, Batch, Condition, Event, EventOffset, Expect, FinalOutcome,
-    FoundState, GeneratedId, Generation, Header, IndexDefinition, IndexSize, IndexStatus, Invalid, Key,
-    Mutation, Name, NodeId, NotAttempted, Offset, OffsetCommit, Outcome, PartitionCommit,
+    FoundState, GeneratedId, Generation, Header, IndexDefinition, IndexSize, IndexStatus, Invalid,
+    Key, Mutation, Name, NodeId, NotAttempted, Offset, OffsetCommit, Outcome, PartitionCommit,
     PartitionId, Receipt, RequestId, Resource, Retention, Row, Scan, ScanDetail, ScanSpan,
     ScanView, ScannedRow, StreamInfo, StreamPartition, Timestamp, UnknownOutcome, Version, Write,
     WriteResult, limits,

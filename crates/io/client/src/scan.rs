@@ -76,9 +76,6 @@ impl Client {
     /// Reads up to [`Scan::limit`] rows from `cursor` on, across partitions. The default cursor is
     /// the start of the table. The scan's own partition and cursor are ignored.
     pub async fn scan_page(&self, scan: &Scan, cursor: ScanCursor) -> Result<TablePage, Error> {
-        if scan.is_look_up() {
-            return self.look_up_page(scan, cursor).await;
-        }
         self.walk(scan, cursor, self.partitions_of(scan)).await
     }
 
@@ -89,6 +86,9 @@ impl Client {
         cursor: ScanCursor,
         partitions: Range<u32>,
     ) -> Result<TablePage, Error> {
+        if scan.is_look_up() {
+            return self.look_up_page(scan, cursor).await;
+        }
         let began = Instant::now();
         cursor.check(scan, &partitions)?;
         let mut at = match cursor.partition.0 < partitions.start {

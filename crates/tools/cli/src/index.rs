@@ -74,7 +74,8 @@ impl Verb {
             }
             Self::List { table } => {
                 let indexes = client.indexes(table.as_ref()).await?;
-                Ok(output.print(&Indexes { indexes: indexes.into_iter().map(Into::into).collect() })?)
+                Ok(output
+                    .print(&Indexes { indexes: indexes.into_iter().map(Into::into).collect() })?)
             }
         }
     }
@@ -90,7 +91,9 @@ async fn follow_build(client: &Client, table: &Name, name: &Name) {
         if let Some(IndexSize { left_out, unvisited: 0, .. }) = size {
             if left_out > 0 {
                 let rows = count(left_out as usize, "row");
-                progress.say(format!("It leaves out {rows} whose value is not JSON, or lacks a field."));
+                progress.say(format!(
+                    "It leaves out {rows} whose value is not JSON, or lacks a field."
+                ));
             }
             return;
         }

@@ -147,7 +147,8 @@ impl Scanner {
             }
             let is_ordered = cx.state.map.catalog.ordered_tables.contains(table);
             let added_up = snapshot_to_add_up(scan, *table, is_ordered);
-            let needs_index = !scan.counts_whole_table() && added_up.is_none() && scan.query.index.is_none();
+            let needs_index =
+                !scan.counts_whole_table() && added_up.is_none() && scan.query.index.is_none();
             let is_evicted = matches!(self.indexes.get(table), Some(IndexUse::Evicted(_)));
             if needs_index && (is_evicted || cx.is_short_of(cx.id(), Resource::Memory)) {
                 let refusal = NotAttempted::NearLimit { node: cx.id(), resource: Resource::Memory };
@@ -160,7 +161,13 @@ impl Scanner {
             }
             let index_bytes = state.scan_index_bytes(*table);
             let read = match (&scan.query.index, added_up) {
-                (Some(name), _) => indexes::read_part(state, (*table, name), scan, (pending.began, pending.time), cx),
+                (Some(name), _) => indexes::read_part(
+                    state,
+                    (*table, name),
+                    scan,
+                    (pending.began, pending.time),
+                    cx,
+                ),
                 (_, Some(snapshot)) => state.add_up(snapshot, scan, cx.state.rng.random()),
                 _ => state.scan(*table, scan, pending.began, pending.time),
             };

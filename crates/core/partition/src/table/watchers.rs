@@ -25,7 +25,12 @@ impl Table {
         for (name, definition) in definitions {
             if self.indexes.iter().all(|it| it.name != *name) {
                 let (name, definition) = (name.clone(), definition.clone());
-                self.indexes.push(SecondaryIndex::new(name, definition, new_build(), self.slot_bound()));
+                self.indexes.push(SecondaryIndex::new(
+                    name,
+                    definition,
+                    new_build(),
+                    self.slot_bound(),
+                ));
             }
         }
         self.indexes.iter_mut().for_each(|it| it.tick(now));
@@ -56,7 +61,9 @@ impl Table {
         let row = slot.map(|it| (self.store.get(it), self.store.size(it)));
         self.old_rows.iter_mut().for_each(|old| old.save(key, self.layout, row));
         if let Some((slot, (row, _))) = slot.zip(row) {
-            self.old_rows.iter_mut().for_each(|it| it.save_slot(slot.number(), self.layout, Some(key)));
+            self.old_rows
+                .iter_mut()
+                .for_each(|it| it.save_slot(slot.number(), self.layout, Some(key)));
             self.indexes.iter_mut().for_each(|it| it.leave(slot.number(), row));
         }
     }

@@ -157,6 +157,10 @@ impl Verb {
                     let TablePage { rows, next, .. } = client.scan_page(&scan, from).await?;
                     lines.extend(rows.into_iter().map(|row| Line::new(row, !keys_only)));
                     cursor = next;
+                    // The pages of a look-up are of different instants.
+                    if scan.is_look_up() {
+                        break;
+                    }
                 }
                 let page = Page { rows: lines, cursor: cursor.map(|it| it.to_string()) };
                 output.print(&page)?;
@@ -172,6 +176,11 @@ impl Verb {
             Self::Count(rows) => {
                 let TableSize { rows, stored_bytes } = client.count(&rows.into_scan()).await?;
                 Ok(output.print(&Size { rows, stored_bytes })?)
+            }
+            Self::Export(Listing { index: Some(_), .. }) => {
+                let why = "an export is of one instant, and the pages of an index are not";
+                Err(Failure::new(Kind::Malformed, why)
+                    .advise("Leave out --index, and keep --where."))
             }
             Self::Export(rows) => {
                 export(&client, rows.into_scan()).await.map_err(Failure::of_export)

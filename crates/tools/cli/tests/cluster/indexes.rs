@@ -1,9 +1,7 @@
 //! Secondary indexes, as their users meet them. The simulator checks look-ups under faults.
 
 use futures::TryStreamExt;
-use kore_client::{
-    Client, Comparison, Error, IndexDefinition, IndexSize, Predicate, ScanCursor,
-};
+use kore_client::{Client, Comparison, Error, IndexDefinition, IndexSize, Predicate, ScanCursor};
 use kore_local::Cluster;
 use kore_model::{Batch, Scan, ScanDetail, ScannedRow};
 use serde_json::{Value, json};
@@ -34,7 +32,11 @@ async fn create_index(client: &Client) {
 }
 
 fn of_merchant(merchant: usize) -> Scan {
-    Scan::new(TABLE).using_index(INDEX).matching(Predicate::new("/merchant", Comparison::Equal, merchant))
+    Scan::new(TABLE).using_index(INDEX).matching(Predicate::new(
+        "/merchant",
+        Comparison::Equal,
+        merchant,
+    ))
 }
 
 async fn rows(client: &Client, scan: Scan) -> Vec<ScannedRow> {
@@ -85,12 +87,14 @@ async fn the_command_and_http_create_list_and_read_an_index() {
     let listed = http.get("/v1/tables/orders/indexes").await.json(200);
     assert_eq!(listed["indexes"][0]["on"], json!(["/merchant", "/time"]));
 
-    let latest = "table scan orders --index by-merchant --where /merchant=3 --reverse --limit 2 --json";
+    let latest =
+        "table scan orders --index by-merchant --where /merchant=3 --reverse --limit 2 --json";
     let first = kore.run(latest).json();
     let cursor = first["cursor"].as_str().unwrap();
     assert_eq!(keys(&first), ["2999", "2992"]);
     assert_eq!(keys(&kore.run(&format!("{latest} --cursor {cursor}")).json()), ["2985", "2978"]);
-    let path = "/v1/tables/orders/rows?timeout=55s&index=pending&where=/time%3E2975&select=/merchant";
+    let path =
+        "/v1/tables/orders/rows?timeout=55s&index=pending&where=/time%3E2975&select=/merchant";
     let page = http.get(path).await.json(200);
     assert_eq!((keys(&page), &page["cursor"]), (vec!["2980", "2990"], &Value::Null));
     assert_eq!(page["rows"][0]["value"], r#"{"merchant":5}"#);
@@ -117,7 +121,16 @@ async fn a_look_up_gives_what_a_filtered_scan_does_and_in_the_order_of_the_index
     let kore = Kore::start(1).await;
     create_index(&kore.client).await;
     let long = |end: usize| format!("{}{end}", "x".repeat(600));
-    let times = [json!(null), json!(true), json!(-1.5), json!(2), json!(1e3), json!("a"), json!(long(1)), json!(long(2))];
+    let times = [
+        json!(null),
+        json!(true),
+        json!(-1.5),
+        json!(2),
+        json!(1e3),
+        json!("a"),
+        json!(long(1)),
+        json!(long(2)),
+    ];
     for (number, time) in times.iter().enumerate() {
         let value = json!({ "merchant": 3, "time": time, "note": "x".repeat(number * 40_000) });
         let key = if number == 3 { key(number).routed_by("branch") } else { key(number) };
@@ -125,7 +138,9 @@ async fn a_look_up_gives_what_a_filtered_scan_does_and_in_the_order_of_the_index
     }
     let all = Vec::from_iter(0..times.len());
     assert_eq!(numbers(&kore.client, of_merchant(3).with_limit(3)).await, all);
-    assert!(numbers(&kore.client, of_merchant(3).reversed().live()).await.iter().eq(all.iter().rev()));
+    assert!(
+        numbers(&kore.client, of_merchant(3).reversed().live()).await.iter().eq(all.iter().rev())
+    );
     assert_eq!(numbers(&kore.client, of_merchant(3).routed_by("branch")).await, [3]);
     let bare = rows(&kore.client, of_merchant(3).with_detail(ScanDetail::Keys)).await;
     assert!(bare.len() == all.len() && bare.iter().all(|it| it.row.value.is_empty()));
@@ -160,7 +175,9 @@ async fn a_page_has_all_of_a_batch_or_none_and_every_one_that_was_acknowledged()
     for _ in 0..10 {
         let least = *acknowledged.borrow();
         let page = kore.client.scan_page(&of_merchant(3), ScanCursor::default()).await.unwrap();
-        let time = |it: &ScannedRow| serde_json::from_slice::<Value>(&it.row.value).unwrap()["time"].as_u64();
+        let time = |it: &ScannedRow| {
+            serde_json::from_slice::<Value>(&it.row.value).unwrap()["time"].as_u64()
+        };
         let times = Vec::from_iter(page.rows.iter().map(time));
         assert!(times == [times[0]; 10] && times[0] >= Some(least), "{times:?} after {least}");
     }
