@@ -41,6 +41,8 @@ pub enum Judge {
     Backups(u64),
     /// The same, with transfers and snapshot scans in the workload.
     Snapshots(u64),
+    /// The same, with indexes and look-ups in the workload.
+    Indexes(u64),
     /// The same, with Kafka's transactions in the workload.
     Transactions(u64),
 }
@@ -101,6 +103,10 @@ impl Judge {
                 let (build, run) = Self::Seeds(*seeds).commands(sh)?;
                 (build, run + " --snapshots")
             }
+            Self::Indexes(seeds) => {
+                let (build, run) = Self::Seeds(*seeds).commands(sh)?;
+                (build, run + " --indexes")
+            }
             Self::Transactions(seeds) => {
                 let (build, run) = Self::Seeds(*seeds).commands(sh)?;
                 (build, run + " --transactions")
@@ -132,6 +138,7 @@ impl fmt::Display for Judge {
             }
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
             Self::Timers(seeds) => write!(f, "the simulator with timers, within {seeds} seeds"),
+            Self::Indexes(seeds) => write!(f, "the simulator's look-ups, within {seeds} seeds"),
             Self::Snapshots(seeds) => write!(f, "the simulator's scans, within {seeds} seeds"),
             Self::Transactions(seeds) => write!(f, "simulated transactions, within {seeds} seeds"),
             Self::Backups(seeds) => write!(f, "the simulator's backups, within {seeds} seeds"),

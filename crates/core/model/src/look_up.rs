@@ -149,3 +149,32 @@ impl LookUp {
 fn new_merge(scan: &Scan, view: ScanView, layout: Layout) -> PageMerge {
     PageMerge::new(Scan { view, ..scan.clone() }, layout)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_counts_only_beside_an_earlier_stamp_of_its_own_build() {
+        let (definition, partition) = (IndexDefinition::on(["/a"]), PartitionId(0));
+        let earlier =
+            IndexStamp { definition: definition.digest(), build: 1, changes: 5, last_change: 0 };
+        let progress = |stamp, rounds| {
+            let (scan, stamps) = (Scan::new("t").using_index("i"), [(partition, earlier)].into());
+            let mut look_up = LookUp::new(scan, &definition, Layout::new(1, None), stamps).ok()?;
+            let part = ScanPage { index_stamp: Some(stamp), is_done: true, ..ScanPage::default() };
+            let round =
+                |_| look_up.add(partition, part.clone()).ok().map(|()| look_up.end_round(false));
+            (0..rounds).map(round).collect::<Option<Vec<_>>>()
+        };
+        let [again, complete] = [LookUpProgress::NextRound, LookUpProgress::Complete];
+        let unchanged = IndexStamp { changes: 9, last_change: 5, ..earlier };
+        assert_eq!(progress(unchanged, 1), Some(vec![complete]));
+        assert_eq!(
+            progress(IndexStamp { last_change: 6, ..unchanged }, 2),
+            Some(vec![again, complete])
+        );
+        assert_eq!(progress(IndexStamp { build: 2, ..unchanged }, 2), Some(vec![again, complete]));
+        assert_eq!(progress(IndexStamp { definition: !earlier.definition, ..unchanged }, 1), None);
+    }
+}

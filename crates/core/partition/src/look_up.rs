@@ -227,3 +227,74 @@ fn entry_row(values: &[u8], row: RowRef, scan: &Scan) -> ScannedRow {
         value_bytes: row.value.len() as u32,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kore_model::{Layout, RaftGroupId, ScanSpan, SnapshotId, Timestamp, Version};
+
+    use super::*;
+
+    const TABLE: TableId = TableId(1);
+
+    /// Row `a` has the field 1 and expires at time 10, and row `b` has 2.
+    fn two_rows() -> RaftGroupState {
+        let mut state = RaftGroupState::new(RaftGroupId(0), Layout::new(1, None), Duration::ZERO);
+        for (key, value, expires) in
+            [(b"a", br#"{"n":1}"#, Some(Timestamp(10))), (b"b", br#"{"n":2}"#, None)]
+        {
+            state.table_mut(TABLE).put(RowRef { key, version: Version(1), expires, value });
+        }
+        tick(&mut state, 0);
+        state
+    }
+
+    fn tick(state: &mut RaftGroupState, second: u64) {
+        let definitions = [("i".into(), IndexDefinition::on(["/n"]))].into();
+        let now = Instant::default() + Duration::from_secs(second);
+        state.keep_indexes(TABLE, &definitions, (now, usize::MAX), || 7);
+    }
+
+    fn read(state: &RaftGroupState, view: ScanView, condition: &str, now: u64) -> PageRead {
+        let scan = Scan::new("t").using_index("i").matching(condition.parse().unwrap());
+        let scan = Scan { view, span: ScanSpan::RaftGroup, ..scan };
+        let time = ReadTime { now: Timestamp(now), ..ReadTime::default() };
+        state.look_up(
+            TABLE,
+            (&"i".into(), &IndexDefinition::on(["/n"])),
+            &scan,
+            state.position(),
+            time,
+        )
+    }
+
+    /// The number of its rows, and its last change.
+    fn summary(read: PageRead) -> Option<(usize, u64)> {
+        let PageRead::Found(page, _) = read else { return None };
+        Some((page.rows.len(), page.index_stamp?.last_change))
+    }
+
+    #[test]
+    fn a_part_waits_for_an_expired_row_only_if_it_would_show_it() {
+        let state = two_rows();
+        assert_eq!(summary(read(&state, ScanView::Live, "/n > 0", 9)), Some((2, 0)));
+        assert!(matches!(read(&state, ScanView::Live, "/n > 0", 10), PageRead::Overdue(_)));
+        assert_eq!(summary(read(&state, ScanView::Live, "/n > 1", 10)), Some((1, 0)));
+    }
+
+    #[test]
+    fn a_freed_tombstone_still_counts_as_a_change_and_ends_earlier_snapshots() {
+        let (mut state, snapshot) = (two_rows(), ScanView::Snapshot(SnapshotId(1)));
+        state.take_local_snapshot((SnapshotId(1), TABLE));
+        let bytes = state.index_bytes(TABLE);
+        state.table_mut(TABLE).delete(b"b");
+        assert_eq!(summary(read(&state, ScanView::Live, "/n = 1", 0)), Some((1, 0)));
+        assert_eq!(summary(read(&state, ScanView::Live, "/n = 2", 0)), Some((0, 1)));
+        assert_eq!(summary(read(&state, snapshot, "/n = 2", 0)), Some((1, 1)));
+        (1..=2).for_each(|second| tick(&mut state, second));
+        assert_eq!(state.index_bytes(TABLE), bytes / 2);
+        assert_eq!(summary(read(&state, ScanView::Live, "/n = 2", 0)), Some((0, 1)));
+        assert_eq!(read(&state, snapshot, "/n = 2", 0), PageRead::Expired);
+    }
+}
