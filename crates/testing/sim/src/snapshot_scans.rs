@@ -2,9 +2,7 @@
 //!
 //! It stands in for the node that takes cuts, and runs the real [`SnapshotCut`]. Unlike that node it
 //! takes several at once, probes nothing first, and delays some steps until their pauses have ended.
-//! Each request goes to any host that believes it leads, including a deposed one.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_bank::{BalancesFrom, Bank, TransferId};
@@ -13,11 +11,11 @@ use kore_model::{
     Catalog, Invalid, Name, PageMerge, PartitionId, Request, RequestId, Response, Retention, Scan,
     ScanDetail, ScanPage, ScanView, ScannedRow, SnapshotAnswer, SnapshotId, TotalsMerge, limits,
 };
-use kore_node::{Caller, CutProgress, SnapshotCut};
+use kore_node::{CutProgress, SnapshotCut};
 
+use crate::aside::AsideCalls;
 use crate::oracle::{Judgement, Violation, require};
 use crate::rng::SimRng;
-use crate::world::WorldEvent;
 use crate::{CALL_TIMEOUT, Time, World};
 
 const TABLE: Name = Name::new_static("bank");
@@ -34,10 +32,7 @@ pub struct SnapshotScans {
     banks: [Bank; 2],
     next_transfer: Time,
     readers: [Reader; READERS.len()],
-    /// The requests that are yet to be sent, by when they are due.
-    unsent: BTreeMap<(Time, u64), (Request, Purpose)>,
-    unanswered: BTreeMap<Caller, Purpose>,
-    requests: u64,
+    calls: AsideCalls<Purpose>,
     pub completed: u64,
     acknowledged: u64,
 }
@@ -99,9 +94,7 @@ impl SnapshotScans {
             banks: Bank::pair(&TABLE, &STREAM, partitions),
             next_transfer: Time::ZERO,
             readers: Default::default(),
-            unsent: BTreeMap::new(),
-            unanswered: BTreeMap::new(),
-            requests: 0,
+            calls: AsideCalls::default(),
             completed: 0,
             acknowledged: 0,
         })
@@ -121,13 +114,7 @@ impl SnapshotScans {
                 self.end_round(number, world)?;
             }
         }
-        while let Some(due) = self.unsent.first_entry().filter(|it| it.key().0 <= world.now()) {
-            let (request, purpose) = due.remove();
-            let partition = world.cluster.map().catalog.route(&request).expect("the names exist");
-            let host = self.rng.pick_if_any(&world.cluster.leaders_of(partition));
-            let caller = host.and_then(|host| world.send_aside(host, &request, TIMEOUT));
-            self.unanswered.extend(caller.map(|caller| (caller, purpose)));
-        }
+        self.calls.send_due(world, &mut self.rng);
         Ok(())
     }
 
@@ -159,24 +146,23 @@ impl SnapshotScans {
         let (id, batch) = self.banks[bank].draw(world.now(), self.rng.inner());
         let batch =
             batch.with_id(RequestId::undated(format!("transfer {bank} {id:?}").into(), ID_KEEP));
-        self.send(Request::Batch(batch), Purpose::Transfer(bank, id), world.now(), world);
+        self.calls.send_at(world.now(), Request::Batch(batch), Purpose::Transfer(bank, id), world);
         let gap = if is_dense { 50..20_000 } else { 1000..60_000 };
         self.next_transfer = world.now() + self.rng.micros(gap);
         world.set_timer(self.next_transfer);
     }
 
     fn take_answers(&mut self, world: &World) {
-        for event in &world.step_events {
-            let WorldEvent::AsideAnswered(caller, response) = event else { continue };
-            match (self.unanswered.remove(caller), response) {
-                (Some(Purpose::Transfer(bank, id)), Response::Final(Ok(_))) => {
+        for answer in self.calls.take_answers(world) {
+            match answer {
+                (Purpose::Transfer(bank, id), Response::Final(Ok(_))) => {
                     self.banks[bank].acknowledge(id, world.now());
                     self.acknowledged += 1;
                 }
-                (Some(Purpose::Read(reader, round, nth)), _)
+                (Purpose::Read(reader, round, nth), response)
                     if self.readers[reader].round == round =>
                 {
-                    self.readers[reader].answers[nth] = Some(response.clone())
+                    self.readers[reader].answers[nth] = Some(response)
                 }
                 _ => {}
             }
@@ -376,14 +362,8 @@ impl SnapshotScans {
         for (nth, request) in requests.into_iter().enumerate() {
             let purpose = Purpose::Read(number, self.readers[number].round, nth);
             let due = world.now() + self.rng.micros(10..spread);
-            self.send(request, purpose, due, world);
+            self.calls.send_at(due, request, purpose, world);
         }
-    }
-
-    fn send(&mut self, request: Request, purpose: Purpose, due: Time, world: &mut World) {
-        self.requests += 1;
-        self.unsent.insert((due, self.requests), (request, purpose));
-        world.set_timer(due);
     }
 }
 
