@@ -1,4 +1,4 @@
-//! One Raft group's part of a look-up, and the upkeep of the secondary indexes that it reads.
+//! One Raft group's part of a look-up, and the maintenance of the secondary indexes that it reads.
 //!
 //! - A live part waits for the earlier intents that write a row into its range or out of it, and for
 //!   its expired rows to be deleted. It says when the entries that it examined last changed, from which

@@ -17,7 +17,7 @@ use crate::output::{Output, columns, count, note, or_dash};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// How long `create` waits for a build that gets no further.
-const PATIENCE: Duration = Duration::from_secs(10);
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -84,7 +84,7 @@ impl Verb {
 /// Returns once the index is whole, or seems to get no further. It exists either way.
 async fn follow_build(client: &Client, table: &Name, name: &Name) {
     let (progress, mut visited) = (Progress::new(), None);
-    let mut deadline = tokio::time::Instant::now() + PATIENCE;
+    let mut deadline = tokio::time::Instant::now() + STALL_TIMEOUT;
     while tokio::time::Instant::now() < deadline {
         let all = client.indexes(Some(table)).await.unwrap_or_default();
         let size = all.iter().find(|it| it.name == *name).and_then(|it| it.size);
@@ -98,7 +98,8 @@ async fn follow_build(client: &Client, table: &Name, name: &Name) {
             return;
         }
         if let Some(size) = size.filter(|it| Some(it.visited()) > visited) {
-            (visited, deadline) = (Some(size.visited()), tokio::time::Instant::now() + PATIENCE);
+            (visited, deadline) =
+                (Some(size.visited()), tokio::time::Instant::now() + STALL_TIMEOUT);
             let (done, all) = (size.visited(), size.visited() + size.unvisited);
             progress.show(done, all, || format!("{done} of {all} rows are indexed"));
         }
