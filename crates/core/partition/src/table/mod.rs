@@ -287,7 +287,7 @@ impl Table {
         self.old_rows.iter_mut().for_each(|old| old.remove_all_marks());
         // The index is built anew and in order, so that it is a plain queue again.
         self.expiries = Expiries::default();
-        for ((expires, version), hash, _) in &mut expiries {
+        for ((expires, version), hash, rank) in &mut expiries {
             if by(*version) == 0 {
                 continue;
             }
@@ -297,9 +297,12 @@ impl Table {
             let old = self.store.get(*slot_id);
             let (key, value) = (old.key.to_vec(), &old.value.to_vec());
             let row = RowRef { key: &key, version: *version, expires: Some(*expires), value };
-            let from = *slot_id;
-            (*slot_id, _) = self.store.put(Some(from), &row);
-            self.indexes.iter_mut().for_each(|it| it.note_move(from, *slot_id, row));
+            let (from, size_before) = (*slot_id, self.store.size(*slot_id));
+            let (to, size) = self.store.put(Some(from), &row);
+            *slot_id = to;
+            // A time that needs another byte may need a larger slot.
+            self.sizes.note_change(*rank, Some(size_before), Some(size));
+            self.indexes.iter_mut().for_each(|it| it.note_move(from, to, row));
             if let Some(order) = &mut self.order {
                 order.insert(&key);
             }
