@@ -95,7 +95,7 @@ It found no loss, and two costs that runs had left without a bound. Both need lo
 **`a_backlog_that_counted_towards_commits_is_never_dropped` failed when small logs took turns too, and Kore was right.** The story deletes one follower's checkpoint and kills the leader, while the other follower lacks entries 305 to 308.
 With turns, the deleted checkpoint had reached 306, so only the dead leader had two of the entries. Reads then waited. Two of 40 other seeds do the same without turns.
 
-A recycled segment may now keep its old bytes for 256 segments of log. Kore promises no deadline for that, and an idle node always kept them.
+A recycled segment may now keep its old bytes for 256 segments of log, and [later](runs/every-byte-of-an-update.md#the-ring) 2,048. Kore promises no deadline for that, and an idle node always kept them.
 
 ## What the model says
 

@@ -44,3 +44,6 @@ left to say whose offsets it has. A mutant removes each part of the mask.
 
 `damage_to_random_values_costs_one_record_batch_and_is_never_served` damaged the middle of its file, and expected to lose 20 events. A run now ends there, so it lost none. It now damages the middle of a value, and expects the same 20.
 A new test damages every fifth byte, and sectors and pages throughout.
+
+The simulator's random workloads never stored deltas in 40 seeds, since their events compress. So a script damages all three replicas in one run, after a power cut. Its first draft cut the power before the run's index entries were synced, and lost events.
+Recovery ends an open segment at the first damage after its last index entry, as it did before. So damage to the last synced events of every replica, together with a power cut of all, is not repaired.

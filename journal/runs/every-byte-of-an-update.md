@@ -56,10 +56,19 @@ Without the locks, and with trailers for 4 KiB and half the entries' heads, an u
 
 **Two spares in place of four gained nothing by themselves.** Both builds had 21 files of log on each node, and wrote to all of them within the 35 s. On a tmpfs, with no peak, four spares need 18.
 
-By the code, the cause is the peak of the preload. It leaves eight files for reuse, of which a steady log needs few. But all those were reused together once they were 256 segments old, which is at about second 65 of this load, and every 77 s after that.
+The cause seems to be the peak of the preload. It leaves eight files for reuse, of which a steady log needs few. But all those were reused together once they were 256 segments old, which is at about second 65 of this load, and every 77 s after that.
 Now only the oldest is, once in 256 segments. So a file may keep its old records for 2,048 segments. Deleting the idle files would have kept the old bound, but [freeing a file stalls the device](../background-writes.md).
 
-A test shows the new order. By our sums the two changes together take a cycle's log from 21 files to 17, which is 400 MB on three nodes. **That was not measured at the device.**
+Three nodes on a tmpfs of a busy machine then logged 100 MB a second, as 2,000 updates with events of 50 KB. One was stopped for ten seconds, which made the peak. The table has the files that a peer wrote to in 116 segments, which are 35 s of the main job.
+
+| build | from segment 125 | 150 | 175 | 200 | 225 | 250 |
+|---|--:|--:|--:|--:|--:|--:|
+| old | 18 | 18 | 19 | 21 | 24 | 24 |
+| two spares, and the new order | 16 | 17 | 17 | 17 | 17 | 16 |
+
+So the spares gain two files, and the order up to five more. In the main job that should be 17 files in place of 21, or 400 MB on three nodes. **That was not measured at the device,** and the runs above lack the new order.
+
+**The node that was away** missed 1.0 GB of log, where ten seconds at half of the capacity are 0.55 GB. In both builds it fetched no byte of a snapshot, no update failed, and the run was verified.
 
 ## What is left
 
