@@ -17,7 +17,7 @@ use kore_model::{Event, Offset, Timestamp};
 use thiserror::Error;
 
 pub use decode::{RecordRef, Records, decode, decode_records};
-pub use deltas::{read_deltas, write_deltas};
+pub use deltas::{read_deltas, salvage_deltas, write_deltas};
 pub use encode::{clip, encode, encode_compacted, encoded_len, take_batch};
 pub use header::{Compacted, RecordBatch};
 

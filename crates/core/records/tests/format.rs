@@ -4,7 +4,8 @@ use bytes::{Bytes, BytesMut};
 use kafka_protocol::records as kafka;
 use kore_model::{Event, Header, Offset, Timestamp};
 use kore_records::{
-    DecodeError, Record, RecordBatch, decode, encode, encoded_len, read_deltas, write_deltas,
+    DecodeError, Record, RecordBatch, decode, encode, encoded_len, read_deltas, salvage_deltas,
+    write_deltas,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -118,19 +119,66 @@ proptest! {
     }
 }
 
+const SALT: u32 = 0x5a17_0a5e;
+
+/// Consecutive record batches from offset 7.
+fn encoded_run(run: &[(Vec<Event>, u64)]) -> Vec<Vec<u8>> {
+    let mut first = 7;
+    Vec::from_iter(run.iter().map(|(events, time)| {
+        first += events.len() as u64;
+        encoded(first - events.len() as u64, *time, events)
+    }))
+}
+
+fn deltas_of(batches: &[Vec<u8>]) -> Vec<u8> {
+    let mut deltas = Vec::new();
+    write_deltas(batches.iter().map(|it| &it[..]), SALT, &mut deltas).unwrap();
+    deltas
+}
+
+fn salvaged(deltas: &[u8], count: usize) -> Vec<Vec<u8>> {
+    let (offsets, mut out) = (Offset(7)..Offset(7 + count as u64), Vec::new());
+    let found = salvage_deltas(deltas, offsets, SALT, &mut out);
+    Vec::from_iter(found.iter().map(|&(at, batch)| out[at..at + batch.len].to_vec()))
+}
+
 proptest! {
+    #[test]
+    fn damage_to_deltas_costs_only_the_record_batches_that_it_touches(
+        run in vec((events(), any::<u64>()), 2..6),
+        at: Index,
+        damage in prop_oneof![vec(any::<u8>(), 1..3), vec(any::<u8>(), 1..3000), vec(Just(0), 1..3000)],
+    ) {
+        let batches = encoded_run(&run);
+        let mut deltas = deltas_of(&batches);
+        let start = at.index(deltas.len());
+        let end = deltas.len().min(start + damage.len());
+        deltas[start..end].copy_from_slice(&damage[..end - start]);
+        let found = salvaged(&deltas, run.iter().map(|it| it.0.len()).sum());
+
+        // Each prefix of the run has both templates too.
+        let size_of = |batches: &[Vec<u8>]| deltas_of(batches).len();
+        let template = size_of(&batches[..1]) - size_of(&vec![batches[0].clone(); 2]) / 2;
+        let ends = (1..=batches.len()).map(|count| size_of(&batches[..count]) - template);
+        let (mut from, mut found) = (template, &found[..]);
+        for (batch, to) in batches.iter().zip(ends) {
+            if found.first() == Some(batch) {
+                found = &found[1..];
+            } else {
+                prop_assert!(start < to && from < end);
+            }
+            from = to;
+        }
+        prop_assert!(found.is_empty());
+    }
+
     #[test]
     fn deltas_give_back_the_very_bytes_and_damaged_ones_no_other_event(
         run in vec((events(), any::<u64>()), 1..4),
         (at, flipped) in (any::<Index>(), 1..=u8::MAX),
     ) {
-        let mut first = 7;
-        let batches = Vec::from_iter(run.iter().map(|(events, time)| {
-            first += events.len() as u64;
-            encoded(first - events.len() as u64, *time, events)
-        }));
-        let (mut deltas, mut read) = (Vec::new(), Vec::new());
-        write_deltas(batches.iter().map(|it| &it[..]), &mut deltas).unwrap();
+        let batches = encoded_run(&run);
+        let (mut deltas, mut read) = (deltas_of(&batches), Vec::new());
         read_deltas(&deltas, Offset(7), &mut read).unwrap();
         prop_assert_eq!(&read, &batches.concat());
 

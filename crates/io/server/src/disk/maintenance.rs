@@ -27,7 +27,8 @@ const RELEASE_PAUSE: Duration = Duration::from_secs(1);
 /// At full load a segment lasts a fifth of a second, and making one takes four syncs of a busy
 /// disk.
 const BUSY_SEGMENT_LIFETIME: Duration = Duration::from_secs(1);
-const SPARES_WHEN_BUSY: u64 = 4;
+/// Each spare is one more file that the log cycles through, and that a cache below it must hold.
+const SPARES_WHEN_BUSY: u64 = 2;
 /// The spares take at most one part in this many of the log's size.
 const SPARES_SHARE: u64 = 16;
 /// Writes are refused once the disk has less free space than this, or than a twentieth of its size

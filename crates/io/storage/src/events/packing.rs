@@ -6,18 +6,21 @@
 //! - Unpacking gives the very bytes that were packed. So replicas may pack different runs, or none,
 //!   and still serve the same bytes.
 //! - A compressed bundle is a packed record batch too, from its append on.
-//! - A record batch that zstd hardly shrinks may be packed by itself as deltas, which leave out what repeats.
+//! - A run that zstd hardly shrinks may be packed as deltas, which leave out what repeats. Damage to such
+//!   a run costs only the record batches that it touches.
 //! - A packed record batch never leaves the store.
 //!
-//! See `journal/compression.md` and `journal/bytes-on-disk.md`.
+//! See `journal/compression.md` and `journal/runs-read-from-both-ends.md`.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use bytes::Bytes;
 use kore_model::{Bundle, Compression, Offset, Timestamp};
 use kore_records::RecordBatch;
 
 use super::record_set::{RECORD_BATCH_BYTES_MAX, RecordBatchRef};
+use super::salt::Salt;
 use super::salvage::LocatedBatch;
 
 /// The first byte of a body that is one zstd frame of whole record batches.
@@ -26,6 +29,8 @@ const RUN: u8 = 0;
 const BUNDLE: u8 = 1;
 /// The first byte of a body that is [deltas](kore_records::write_deltas) of whole record batches.
 const DELTAS: u8 = 2;
+/// A read unpacks a whole run, and deltas gain little from a longer one than this.
+pub const DELTA_RUN_BYTES: usize = 32 << 10;
 /// A run is packed as deltas if that leaves at most this much of it.
 const DELTAS_PERCENT_MAX: usize = 98;
 /// A shorter run could hardly pay for another header.
@@ -89,15 +94,28 @@ impl Packer {
 }
 
 /// Like [`Packer::pack`], as deltas.
-pub fn pack_deltas(run: &[RecordBatchRef], out: &mut Vec<u8>) -> Option<RecordBatch> {
-    let at = may_pack(run).then_some(out.len())?;
+pub fn pack_deltas(run: &[RecordBatchRef], salt: Salt, out: &mut Vec<u8>) -> Option<RecordBatch> {
+    let (at, salt) = (out.len(), salt.secret().filter(|_| may_pack(run))?);
     begin_packed(DELTAS, out);
-    let written = kore_records::write_deltas(run.iter().map(|it| it.bytes), out);
+    let written = kore_records::write_deltas(run.iter().map(|it| it.bytes), salt, out);
     if written.is_none() || out.len() - at > len_of(run) * DELTAS_PERCENT_MAX / 100 {
         out.truncate(at);
         return None;
     }
     end_packed(run, &mut out[at..])
+}
+
+/// Appends to `out` the record batches that are left at both ends of `damaged`, if runs of deltas were stored
+/// there. It must have been whole stored record batches, of exactly these offsets.
+pub fn salvage_deltas(
+    damaged: &[u8],
+    offsets: Range<Offset>,
+    salt: Salt,
+    out: &mut Vec<u8>,
+) -> Vec<LocatedBatch> {
+    let body = damaged.get(RecordBatch::HEADER_BYTES + size_of_val(&DELTAS)..).unwrap_or_default();
+    let found = salt.secret().map(|salt| kore_records::salvage_deltas(body, offsets, salt, out));
+    found.unwrap_or_default()
 }
 
 fn len_of(run: &[RecordBatchRef]) -> usize {

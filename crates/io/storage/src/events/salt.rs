@@ -30,12 +30,24 @@ impl Salt {
     }
 
     pub fn encode(self, out: &mut Vec<u8>) {
-        out.extend(self.0.filter(|_| self.is_secret()).into_iter().flat_map(i32::to_le_bytes));
+        out.extend(self.secret().into_iter().flat_map(u32::to_le_bytes));
     }
 
     /// Whether a record batch that has this salt was certainly written by a replica.
     pub fn is_secret(self) -> bool {
         self != Self::NONE && self != Self::LOST
+    }
+
+    /// The salt as a number, if it [is secret](Self::is_secret).
+    pub fn secret(self) -> Option<u32> {
+        self.0.filter(|_| self.is_secret()).map(i32::cast_unsigned)
+    }
+
+    /// In place of a lost salt, that of the header at the start of `bytes`, if it begins at `first`. A replica
+    /// must have written a header there.
+    pub fn or_stated(self, bytes: &[u8], first: Offset) -> Self {
+        let header = RecordBatch::peek_with_leader_epoch(bytes).ok();
+        Self(self.0.or(header.filter(|(batch, _)| batch.first == first).map(|(_, salt)| salt)))
     }
 
     /// Puts the salt in the record batch at the start of `bytes`.

@@ -20,10 +20,10 @@ use super::consistency::{CompactedSegment, is_stale};
 use super::directory::EventDirectory;
 use super::file_name::{EventFileName, FileId, SegmentOrigin, SegmentSummary};
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
-use super::packing::{Packer, pack_deltas, unpack, unpacked_headers};
+use super::packing::{DELTA_RUN_BYTES, Packer, pack_deltas, unpack, unpacked_headers};
 use super::record_set::{RecordBatchRef, batches_in};
 use super::salt::Salt;
-use super::salvage::{LocatedBatch, valid_batches};
+use super::salvage::{LocatedBatch, salvage_extent};
 use crate::checksummed;
 use crate::error::unless_damaged;
 use crate::{Disk, Error, File, Result};
@@ -84,14 +84,13 @@ impl OpenState {
         };
         let packed =
             limits.compresses.then(|| self.packer.pack(run, out, limits.is_copy)).flatten();
-        for it in packed.inspect(|it| note_stored(it, out)).map_or(run, |_| &[]) {
-            // Deltas between record batches would save more, but damage to one would then cost others.
-            let may_gain = limits.compresses && it.batch.count > 1;
-            let packed = may_gain.then(|| pack_deltas(&[*it], out)).flatten();
-            if packed.is_none() {
-                out.extend_from_slice(it.bytes);
+        let mut left = packed.inspect(|it| note_stored(it, out)).map_or(run, |_| &[]);
+        while let Some(part @ [_, ..]) = left.split_off(..run_len(left, DELTA_RUN_BYTES)) {
+            let packed = limits.compresses.then(|| pack_deltas(part, self.salt, out)).flatten();
+            for plain in packed.inspect(|it| note_stored(it, out)).map_or(part, |_| &[]) {
+                out.extend_from_slice(plain.bytes);
+                note_stored(&plain.batch, out);
             }
-            note_stored(&packed.unwrap_or(it.batch), out);
         }
         summary.bytes = bytes + (out.len() - before) as u64;
     }
@@ -379,13 +378,12 @@ impl EventSegment {
         extent_bytes: usize,
     ) -> Option<(Vec<Bytes>, Offset)> {
         let (file, salt, index) = self.open_damaged(disk, from, extent_bytes)?;
-        let extents = index.covering(from, max_bytes);
-        let (start, end) = (extents.first()?.at, extents.last()?.after());
-        let (mut bytes, mut batches) = (file.salvage(start as u64, end - start).ok()?, Vec::new());
-        for extent in extents {
-            let skip = extent.at - start;
-            let valid = valid_batches(bytes.get(skip..).unwrap_or_default(), extent, salt);
-            batches.extend(valid.into_iter().map(|(at, batch)| (skip + at, batch)));
+        let (mut bytes, mut batches) = (Vec::new(), Vec::new());
+        for extent in index.covering(from, max_bytes) {
+            let stored = file.salvage(extent.at as u64, extent.len).ok()?;
+            let (more, valid) = salvage_extent(stored, extent, salt);
+            batches.extend(valid.into_iter().map(|(at, batch)| (bytes.len() + at, batch)));
+            bytes.extend(more);
         }
         batches.iter().for_each(|&(at, _)| Salt::remove(&mut bytes[at..]));
         Some(self.select(bytes.into(), batches, from, max_bytes)).filter(|&(_, next)| next > from)
@@ -405,7 +403,7 @@ impl EventSegment {
         };
         for extent in &index.0 {
             let bytes = file.salvage(extent.at as u64, extent.len).unwrap_or_default();
-            let valid = valid_batches(&bytes, extent, salt);
+            let (bytes, valid) = salvage_extent(bytes, extent, salt);
             let valid = unpacked_headers(bytes, valid);
             for batch in valid.filter(|it| it.first <= last && !is_stale(it, purged_to)) {
                 let before = found.pop_if(|it| it.end == batch.first);
@@ -693,7 +691,7 @@ fn recover_compacted(
     let mut compacted = None;
     for extent in &index.0 {
         let bytes = file.salvage(extent.at as u64, extent.len)?;
-        let valid = valid_batches(&bytes, extent, salt);
+        let (bytes, valid) = salvage_extent(bytes, extent, salt);
         for batch in unpacked_headers(bytes, valid) {
             compacted = CompactedSegment::with(compacted, &batch);
             if compacted.is_none() {

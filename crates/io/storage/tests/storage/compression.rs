@@ -140,13 +140,114 @@ fn random_values_are_stored_with_little_framing_and_read_as_they_were() {
 #[test]
 fn damage_to_random_values_costs_one_record_batch_and_is_never_served() {
     let [plain, packed] = [false, true].map(|it| with_random_values(1000, it));
-    let (path, size) = packed.disk.files().into_iter().next().unwrap();
-    packed.disk.open(&path).unwrap().write_at(size - packed.size() / 2, b"x!").unwrap();
+    let (path, at) = place_of(&packed, 510);
+    packed.disk.open(&path).unwrap().write_at(at, b"x!").unwrap();
     packed.store.scrub(10_000).for_each(|step| _ = step.unwrap());
     let lost = (0..1000).filter(|&from| {
         packed.read(from, 0).inspect(|it| assert_eq!(*it, plain.read(from, 0).unwrap())).is_none()
     });
     assert_eq!(lost.count(), 20);
+}
+
+/// The file that has the `nth` random value, and the position of the value's hundredth byte.
+fn place_of(replica: &Replica, nth: u64) -> (String, u64) {
+    let (path, size) = replica.disk.files().remove(0);
+    let bytes = replica.disk.open(&path).unwrap().read(0, size as usize).unwrap();
+    let part = &noise(nth, 300)[100..116];
+    let at = bytes.windows(part.len()).position(|it| it == part).unwrap();
+    (path, at as u64)
+}
+
+fn random_event(nth: u64) -> Event {
+    Event::new(format!("merchant-{}", nth % 3), noise(nth, 300))
+}
+
+/// One random value in each record batch. An extent has two runs of about ten.
+fn with_lone_random_values(count: u64, compresses: bool) -> Replica {
+    let config = EventStoreConfig { extent_bytes: 3500, compresses, ..Default::default() };
+    let replica = Replica::with_config(MemoryDisk::new(), config);
+    (0..count).for_each(|nth| replica.append(nth, &[random_event(nth)]));
+    replica.restart(compresses)
+}
+
+#[test]
+fn random_values_need_no_header_each_though_they_commit_one_by_one() {
+    let [plain, packed] = [false, true].map(|compresses| {
+        let replica = Replica::with_config(
+            MemoryDisk::new(),
+            EventStoreConfig { compresses, ..Default::default() },
+        );
+        (0..1000).for_each(|nth| replica.append(nth, &[random_event(nth)]));
+        replica.restart(compresses)
+    });
+    assert!(plain.size() >= 380_000 && packed.size() < 325_000, "{}", packed.size());
+    assert!(packed.replay() == plain.replay());
+}
+
+#[test]
+fn damage_anywhere_among_random_values_is_found_and_costs_only_the_record_batches_it_touches() {
+    const COUNT: u64 = 30;
+    let [plain, whole] = [false, true].map(|it| with_lone_random_values(COUNT, it));
+    assert!(whole.size() < plain.size() * 9 / 10, "they are not packed");
+    let places = Vec::from_iter((0..COUNT).map(|nth| place_of(&whole, nth).1));
+    let (path, size) = whole.disk.files().remove(0);
+    let flips = (size - whole.size()..size).step_by(5).map(|at| (at, 1));
+    let holes = (size - whole.size()..size).step_by(97).flat_map(|at| [(at, 512), (at, 4096)]);
+    for (start, len) in flips.chain(holes) {
+        let (replica, end) = (Replica::on(whole.disk.copy(), true), size.min(start + len));
+        match len {
+            1 => replica.disk.flip_bit(&path, start * 8 + start % 8),
+            _ => {
+                let ones = vec![0xff; (end - start) as usize];
+                replica.disk.open(&path).unwrap().write_at(start, &ones).unwrap();
+            }
+        }
+        replica.store.scrub(10_000).for_each(|step| _ = step.unwrap());
+        assert!(len > 1 || replica.store.take_damage().len() == 1, "byte {start}");
+        let lost = Vec::from_iter((0..COUNT).filter(|&from| {
+            let found = replica.read(from, 0);
+            found.inspect(|it| assert_eq!(*it, plain.read(from, 0).unwrap())).is_none()
+        }));
+        // A record batch has under 30 bytes before its value, and three after it.
+        let is_touched =
+            |&nth: &u64| start < places[nth as usize] + 203 && places[nth as usize] - 130 < end;
+        assert!(
+            lost.iter().all(is_touched) && (len > 1 || lost.len() <= 1),
+            "{start}+{len}: {lost:?}"
+        );
+    }
+}
+
+#[test]
+fn random_values_are_salvaged_though_the_header_of_their_segment_is_lost_too() {
+    let replica = with_lone_random_values(30, true);
+    let (path, at) = place_of(&replica, 14);
+    [0, at].into_iter().for_each(|byte| replica.disk.flip_bit(&path, byte * 8));
+    replica.store.scrub(10_000).for_each(|step| _ = step.unwrap());
+    assert!((0..30).filter(|&from| replica.read(from, 0).is_none()).eq([14]));
+}
+
+#[test]
+fn no_power_cut_takes_a_random_value_that_was_synced_or_keeps_a_torn_one() {
+    let plain = with_lone_random_values(90, false);
+    for (steps, seed) in (0..).flat_map(|steps| (0..8).map(move |seed| (steps, seed))) {
+        let (replica, mut synced) = (Replica::new(true), 0);
+        replica.disk.halt_after(steps);
+        while synced < 90 {
+            (synced..synced + 30).for_each(|nth| replica.append(nth, &[random_event(nth)]));
+            if replica.store.sync(STREAM, FIRST).is_err() {
+                break;
+            }
+            synced += 30;
+        }
+        replica.disk.crash(seed);
+        let replica = Replica::on(replica.disk, true);
+        let end = replica.store.end(STREAM, FIRST).0;
+        assert!(end >= synced && (0..end).all(|it| replica.read(it, 0) == plain.read(it, 0)));
+        if synced == 90 {
+            return assert!(replica.size() < plain.size() * 9 / 10, "they are not packed");
+        }
+    }
 }
 
 #[test]
