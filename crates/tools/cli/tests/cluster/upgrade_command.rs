@@ -10,7 +10,6 @@ use kore_model::NodeId;
 use kore_wire::pb::{Release, UpgradeRequest, UpgradeStep};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
-use tokio::task::spawn_blocking;
 
 use crate::support::command::{Finished, backup_dir, finish};
 use crate::support::load::Load;
@@ -18,9 +17,10 @@ use crate::support::{BINARY, Kore, TEST_TIMEOUT, soon, until};
 
 const UPGRADE: &str = "cluster upgrade --yes --wait 60s";
 
-/// The load goes on meanwhile.
-async fn run(mut command: Command) -> Finished {
-    spawn_blocking(move || finish(&mut command)).await.unwrap()
+/// The load goes on meanwhile. A test that fails kills the command, which might never end.
+async fn run(command: Command) -> Finished {
+    let mut command = tokio::process::Command::from(command);
+    command.stdin(Stdio::null()).kill_on_drop(true).output().await.unwrap().into()
 }
 
 /// Starts the upgrade, and returns once it has said this.

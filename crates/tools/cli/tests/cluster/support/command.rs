@@ -22,10 +22,15 @@ pub fn command(line: &str) -> Command {
 }
 
 pub fn finish(command: &mut Command) -> Finished {
-    let output = command.output().unwrap();
-    let text = |bytes| String::from_utf8(bytes).expect("all output is UTF-8");
-    let code = output.status.code().unwrap();
-    Finished { code, stdout: text(output.stdout), stderr: text(output.stderr) }
+    command.output().unwrap().into()
+}
+
+impl From<std::process::Output> for Finished {
+    fn from(output: std::process::Output) -> Self {
+        let text = |bytes| String::from_utf8(bytes).expect("all output is UTF-8");
+        let code = output.status.code().unwrap();
+        Self { code, stdout: text(output.stdout), stderr: text(output.stderr) }
+    }
 }
 
 /// Marks a directory for backups, and makes it if need be.
