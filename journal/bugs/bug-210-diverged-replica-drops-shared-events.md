@@ -51,8 +51,26 @@ the record of the divergence lost the events in 4 of 10 runs: its beginning may 
 **Checked.** 288 variants of the story pass, over the size of segments, the lost writes, a lost election and the time of the power
 cut. Each ends by writing to the lost events' offsets and comparing the replicas.
 
-**Not shown, by reading.** Replay still drops the events if the old log takes an early checkpoint forward but not as far as the gap.
-That needs an earlier power cut which left the old checkpoint past the gap, and the log's commit index between the snapshot and the gap.
-It also drops them if the log has the records of two divergences.
+## Three more cases, and two rules
 
-**A suspicion, also not shown.** Three uses of `trust-disk` that switch histories and back, with a restart between, might keep the middle history's events.
+**A replica that starts over vouches for exactly the entries that both it and its leader have, and starts over again for any leader that lacks one. Replay applies no entry from before a divergence.**
+
+A reading of the fix above argued three more cases. All were real, and each has a story in `trust_disk_events.rs`.
+
+| how | what happened |
+|---|---|
+| Replay took an early checkpoint forward with the old log, but not as far as the gap. | The events were dropped. |
+| The log had the records of two divergences. | The events were dropped. |
+| The operator trusted late copies, then early ones, and then the late ones again. The replica stored the second history's events, and restarted before it had saved that snapshot. | **It kept the second history's events, and served them as the third's.** |
+
+In the third case the empty checkpoint still vouched for the offsets up to the first gap. An empty log cannot diverge, so nothing rewrote that checkpoint before other events took those offsets.
+Its last entry now counts as a committed one when the replica looks for a divergence.
+
+The first two came from applying a discarded log to a checkpoint that is newer than it, and then trying to undo that. The checkpoint is emptied before the record of a divergence is written, so it is newer than every such record.
+It now names the gap until the state has passed it. Replay defers its entries until the log's end, and a record of a divergence voids them. That replaces the last two fixes in the table above.
+
+A replica now always leaves its events in place until its snapshot comes, even if it may share none.
+
+**Rejected, by argument.** To vouch for the whole old history is unsound, since the store takes new events before the next checkpoint. To void entries by the term in which they were committed fails when the log's beginning has been trimmed.
+
+**Left.** If the checkpoint itself is lost in that time, replay knows only the state's last term, and drops the events unless the gap is in that term.

@@ -48,13 +48,16 @@ The modes were `--mixed`, `--relays`, `--transactions`, `--recovery`, `--timers`
 | `1da62ad2` | 7600000 | 300 | 7610050, 7610240 |
 
 - **7460104, plain.** All three replicas ran, and their groups waited for ever, because a disk "may have a twin" in a reduced membership. That rule left with [planned reboots](../planned-reboots.md), and the seed passes on `edb6e01a`.
-- **7410080, `--relays`. It still fails.** After a recovery, a reader of the new epoch got an event that its feed had read from a store of epoch 0. The event was right: the new leader had the same one at that offset.
+- **7410080, `--relays`.** After a recovery, a reader of the new epoch got an event that its feed had read from a store of epoch 0. The event was right: the new leader had the same one at that offset.
   The feed's replica had [adopted the epoch](../../crates/core/node/src/shard/shared_events.rs), and was confirmed in it. It then applied the last entries before the gap, which the new leader had committed. That names its store's epoch 0 again, until it applies the next entry.
   The check takes that name for the event's history. The server confirms a feed only once the replica's own term is of the epoch, so no old leader can add to its log. That part is argued.
   A check as strict would accept such an event only if a leader of the reader's epoch has the same.
-- **7610240, `--relays`. It still fails.** It has the same message, between two later epochs, just after a replica installed a snapshot. Its event was right too: the new epoch's leader had the same one at that offset.
-- **7610050, `--relays`. Its cause is not known.** A group has one replica, whose node gets an old disk and is trusted. The group never serves again: the replica has an empty log beside a state at entry 582, is incomplete, and waits on probation for itself.
+- **7610240, `--relays`.** It has the same message, between two later epochs, just after a replica installed a snapshot. Its event was right too: the new epoch's leader had the same one at that offset.
+- **7610050, `--relays`.** A group has one replica, whose node gets an old disk and is trusted. The group never serves again: the replica has an empty log beside a state at entry 582, is incomplete, and waits on probation for itself.
   The old disk's replica was discarded as it started, and the status says that the majority is lost. So Kore may be rightly waiting for `recover`, which this run's operator does not give. That is argued.
+
+All have been settled since. The check of epochs now accepts an event that the epoch's leader has too, and 7410080, 7610240 and 7717216 pass with no change to Kore.
+In 7610050, trust does not cover a replica that came with a move and has no log. Its status asks for `recover`, the simulated operator now runs that, and the seed passes.
 
 ## By reading
 
