@@ -33,6 +33,7 @@ Read these five first:
 | [change-streams](change-streams.md) | How does a table publish its changes and expiries? | The command that changes a row publishes the event, on the same partition. | Stands. |
 | [names](names.md) | How are names safe when a node's map is stale? | A dropped name stays reserved until every partition has logged the drop. Only the control group's leader may say that a name does not exist. | Stands. |
 | [one-round-trip-reads](one-round-trip-reads.md) | Can a linearizable get take one round trip, with no lease? | Yes. The client asks a follower for its term while it asks the leader for the row. | Stands. |
+| [unlogged-reads](unlogged-reads.md) | Can a batch read several partitions at one instant with no entry in a log? | Yes. It peeks at the versions, reads if they still hold, and otherwise locks. | Stands. |
 
 ## Raft and failures
 

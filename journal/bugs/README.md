@@ -649,7 +649,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5100-lower-limit-goes-by-an-estimate](bug-5100-lower-limit-goes-by-an-estimate.md) | A limit that is lowered goes by an estimate of what copied events first took. | An unmeasured event counts as zero. | Fixed. |
 | [bug-5500-no-replica-has-the-originals](bug-5500-no-replica-has-the-originals.md) | After an upgrade, the sizes of copies were settled as exact. | They stay estimates unless a replica seems to have the originals. | Fixed. |
 | [bug-5501-sample-misses-unpacked-bundles](bug-5501-sample-misses-unpacked-bundles.md) | A replica's sample misses its unpacked bundles. | An earlier release's events count as zero. | Fixed. |
-| [bug-5502-reads-that-need-a-full-log](bug-5502-reads-that-need-a-full-log.md) | Batches of reads, exports and lists wait while a needed replica's log has no room. | None was tried. | Open. |
+| [bug-5502-reads-that-need-a-full-log](bug-5502-reads-that-need-a-full-log.md) | Batches of reads, exports and lists wait while a needed replica's log has no room. | Small batches of reads and barriers are not logged. | Open for snapshots. |
 | [bug-5101-tiered-events-count-uncompressed-after-an-upgrade](bug-5101-tiered-events-count-uncompressed-after-an-upgrade.md) | After an upgrade, events that were only in the tier counted uncompressed, and went early. | They count as nothing. | Fixed. |
 | [bug-5103-restart-forgets-a-copy](bug-5103-restart-forgets-a-copy.md) | A restart made a replica forget that its unmeasured events were a copy, and a limit deleted early. | They count as if compressed. | Fixed. |
 | [bug-5104-one-sample-counts-for-its-neighbours](bug-5104-one-sample-counts-for-its-neighbours.md) | A sample that did not compress made a copy count too much. | All extents are compressed if the samples differ. | Fixed. |
@@ -726,3 +726,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-6151-forget-cannot-be-repeated](bug-6151-forget-cannot-be-repeated.md) | A refused `standby forget` cannot be repeated. | The location keeps every lease's ID. | Fixed. |
 | [bug-6152-standby-exits-in-an-outage](bug-6152-standby-exits-in-an-outage.md) | A standby exits in an outage of the store. | It renews until the store is back. | Fixed. |
 | [bug-8001-late-record-in-a-new-topic](bug-8001-late-record-in-a-new-topic.md) | A late record batch was published again in a topic that was made again. | A transaction with both topics aborts, if its records in one may be late. | Fixed. |
+| [bug-8200-transfer-in-debt](bug-8200-transfer-in-debt.md) | A node that had caught up under writes fetched nothing for half a minute once they stopped. | What a transfer fetches ahead of its rate is owed to the writes. | Fixed. |

@@ -27,6 +27,6 @@ It costs that much more disk. The test is `a_replica_whose_log_has_run_out_of_ro
 Each election adds an entry that only a checkpoint frees, so no fixed room lasts for all of them. A candidate that cannot win, as with three of five replicas down, spends the part too.
 The simulator has no reserve, so its test shows what is then left. To send heartbeats without saving a mark was rejected by argument: each mark also saves the node's time.
 
-**An independent test of that fix found it narrower than was claimed.** Only single gets are served from a stalled log: see [bug 5502](bug-5502-reads-that-need-a-full-log.md).
+**An independent test of that fix found it narrower than was claimed.** Only single gets were then served from a stalled log: see [bug 5502](bug-5502-reads-that-need-a-full-log.md).
 With three Raft groups, each restart of the leader took 100 to 310 KiB of a part of 1 MiB. With all three disks full and no node stopped, two or all three nodes had spent their part after about 20 s of deletes, in both of two runs.
 Probably leaders that cannot write resign, and so start elections. That was not confirmed.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::letter::TxnMessage;
 use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
+use crate::shard::{RowsAnswer, RowsQuestion};
 use crate::{CheckpointCursor, Corrupt, Epoch, Stamp};
 
 /// A message from one node to another, with the Raft group that it concerns. The driver delivers it
@@ -46,13 +47,18 @@ pub(crate) enum PeerMessage {
     /// The answer to a `Ping`.
     Pong,
     /// Announces a busy Raft group's new leader to the nodes that have no replica of it.
-    Elected { term: Term },
+    Elected {
+        term: Term,
+    },
     /// The changes that make a newer cluster map of the receiver's, between system workers.
     MapChanges(Box<MapChanges>),
     /// Asks the control group's leader which version of the map is current.
     MapQuestion(MapQuestion),
     /// A map of this version has every change that was acknowledged before the question.
-    MapAnswer { question: MapQuestion, version: u64 },
+    MapAnswer {
+        question: MapQuestion,
+        version: u64,
+    },
     /// Passes between the event stores of two nodes, by way of their system workers.
     Compaction(Vec<CompactionProgress>),
     /// Makes a system worker's connection carry packets of full size. Only drivers send it.
@@ -68,6 +74,9 @@ pub(crate) enum PeerMessage {
     Tear(RaftGroupId, u64),
     /// Tells a node that sends batches to these overloaded groups what share they take.
     Share(Share, Vec<RaftGroupId>),
+    /// Between the leaders of the Raft groups that a batch reads without their logs.
+    RowsQuestion(Box<RowsQuestion>),
+    RowsAnswer(Box<RowsAnswer>),
 }
 
 kore_partition::codec_enums! {

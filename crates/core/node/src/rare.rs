@@ -55,6 +55,8 @@ pub const RARE_PATHS: &[&str] = &[
     "a replaced member was fenced",
     "a replica began a new epoch",
     "a restoring replica dropped its backlog",
+    "a batch of reads was served without the log",
+    "a batch of reads had to lock its keys",
     "a restoring replica unloaded its old state",
     "a replica on probation denied a short log its vote",
     "a replica on probation learned of a later term",

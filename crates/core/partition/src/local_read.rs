@@ -7,7 +7,7 @@
 //! A read never shows a row whose TTL has passed. Nor does it hide one, because a batch that has
 //! voted on the row may still commit. It waits until a command has deleted the row.
 
-use kore_model::{EventLogId, Offset, Row, TableId, Timestamp};
+use kore_model::{EventLogId, Offset, Row, TableId, Timestamp, Version};
 
 use crate::locks::{Lock, LockMode, LockTarget};
 use crate::table::RowRef;
@@ -94,6 +94,11 @@ impl RaftGroupState {
             return if may_go { LocalRead::Lock } else { LocalRead::Wait };
         }
         LocalRead::Found(row)
+    }
+
+    /// The version of the applied row, whatever is pending on its key.
+    pub fn version_of(&self, key: &RowKey) -> Option<Version> {
+        self.read(key.into()).map(|row| row.version)
     }
 
     /// Whether a get waits because the row may have expired in a doubt.

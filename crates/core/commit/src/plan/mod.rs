@@ -248,6 +248,32 @@ impl BatchPlan {
         }
     }
 
+    /// Whether it is a client's batch that has reads, and no other part and no request ID.
+    #[inline]
+    pub fn only_reads(&self) -> bool {
+        self.has_reads
+            && self.id.is_none()
+            && self.read_bytes_max <= limits::READ_BYTES
+            && self.parts().all(|(_, (_, part))| matches!(part, BatchPart::Read(_)))
+    }
+
+    /// The keys that it reads, each with its Raft group and its place in the receipt.
+    pub fn reads(&self) -> impl Iterator<Item = (RaftGroupId, u32, RowKey)> {
+        self.parts().filter_map(|(group, (place, part))| {
+            let BatchPart::Read(key) = part else { return None };
+            Some((
+                group,
+                place,
+                RowKey { table: key.table, bytes: Bytes::copy_from_slice(key.bytes) },
+            ))
+        })
+    }
+
+    fn parts(&self) -> impl Iterator<Item = (RaftGroupId, (u32, BatchPart<'_>))> {
+        let all = self.away.iter().chain([&self.own]);
+        all.flat_map(|meta| self.sub_batch_ref(meta).parts().map(|part| (meta.group, part)))
+    }
+
     /// A table or stream that it uses, and whose drop is in this Raft group's log.
     pub fn first_dropped(&self, state: &RaftGroupState) -> Option<Collection> {
         if !state.has_any_dropped() {

@@ -94,10 +94,11 @@ impl AdmissionQueue {
         self.gate.note_arrival(is_bulk);
         let key = QueueKey {
             partition: to,
-            is_read: matches!(
-                request.body,
-                JobBody::Read(_) | JobBody::UnconfirmedRead(_) | JobBody::FollowerPage(..)
-            ),
+            is_read: match &request.body {
+                JobBody::Read(_) | JobBody::UnconfirmedRead(_) | JobBody::FollowerPage(..) => true,
+                JobBody::Batch(plan) => plan.only_reads(),
+                _ => false,
+            },
         };
         if self.queues.is_empty() && self.has_room(cx) && self.is_unblocked(key, replicas, cx) {
             self.started += 1;

@@ -95,7 +95,7 @@ impl LeaderHost<'_, '_> {
     }
 
     #[inline(always)]
-    fn source(&self) -> LetterSource {
+    pub fn source(&self) -> LetterSource {
         let (from, origin) = (self.state.id(), self.cx.id());
         LetterSource { from, origin, relayed: false, reservation: self.reservation }
     }

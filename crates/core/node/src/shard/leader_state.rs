@@ -23,9 +23,11 @@ use super::reads::{PendingRead, ReadQueue};
 use super::receipts::ReceiptAllowance;
 use super::rounds::Rounds;
 use super::time::node_time;
+use super::unlogged_reads::{ReadingBatch, RowsAnswer, RowsQuestion, UnloggedReads};
 use crate::context::{Context, Interval};
 use crate::envelope::PeerMessage;
 use crate::job::{JobBody, ReadQuery};
+use crate::letter::LetterSource;
 use crate::replica::RaftGroup;
 use crate::{Caller, Effect};
 
@@ -42,6 +44,7 @@ pub(super) struct LeaderState {
     pub term: Term,
     output: LeaderOutput,
     pub reads: ReadQueue,
+    unlogged: UnloggedReads,
     txn_leader: TxnLeader<Requester>,
     expiry_timer: Interval,
     drop_report_timer: Interval,
@@ -65,6 +68,7 @@ impl LeaderState {
             term,
             output,
             reads: ReadQueue::default(),
+            unlogged: UnloggedReads::default(),
             txn_leader,
             expiry_timer,
             drop_report_timer: Interval::default(),
@@ -124,6 +128,11 @@ impl LeaderState {
                         }
                         None => cx.refuse(caller, refusal),
                     },
+                    None if self.unlogged.takes(&plan) => {
+                        let ours = self.source(state, cx);
+                        let batch = ReadingBatch { caller, plan, deadline };
+                        self.unlogged.begin(batch, self.term, ours, cx)
+                    }
                     None => self.coordinate(Requester::Batch(caller), plan, deadline, state, cx),
                 }
             }
@@ -241,8 +250,56 @@ impl LeaderState {
         self.paused_until = cx.now.instant;
     }
 
+    pub fn receive_rows_question(
+        &mut self,
+        question: RowsQuestion,
+        commit: LogIndex,
+        state: &RaftGroupState,
+        cx: &mut Context,
+    ) {
+        let ours = self.source(state, cx);
+        if !self.numbering.accepts(question.source.reservation, state, &cx.state.map)
+            || refusal_for_standby(state, cx).is_some()
+        {
+            return question.decline(ours, cx);
+        }
+        let round = || self.output.rounds.want();
+        self.unlogged.receive_question(question, round, commit, state, ours, cx);
+    }
+
+    pub fn receive_rows_answer(
+        &mut self,
+        answer: RowsAnswer,
+        state: &RaftGroupState,
+        cx: &mut Context,
+    ) {
+        let ours = self.source(state, cx);
+        let declined = self.unlogged.receive_answer(answer, ours, cx);
+        self.lock_and_read(declined, state, cx);
+    }
+
+    fn lock_and_read(
+        &mut self,
+        batches: impl IntoIterator<Item = ReadingBatch>,
+        state: &RaftGroupState,
+        cx: &mut Context,
+    ) {
+        for ReadingBatch { caller, plan, deadline } in batches {
+            self.coordinate(Requester::Batch(caller), plan, deadline, state, cx);
+        }
+    }
+
+    fn source(&mut self, state: &RaftGroupState, cx: &mut Context) -> LetterSource {
+        self.host(state, cx).source()
+    }
+
     pub fn serve_reads(&mut self, state: &RaftGroupState, raft: &RaftGroup, cx: &mut Context) {
-        if !self.reads.has_confirmed(self.output.rounds.confirmed()) {
+        let confirmed = self.output.rounds.confirmed();
+        if self.unlogged.has_confirmed(confirmed) {
+            let (time, ours) = (self.output.time.read_time(state, cx), self.source(state, cx));
+            self.unlogged.serve((confirmed, raft.applied_index()), state, time, ours, cx);
+        }
+        if !self.reads.has_confirmed(confirmed) {
             return;
         }
         let time = self.output.time.read_time(state, cx);
@@ -255,6 +312,8 @@ impl LeaderState {
     /// Returns whether there is now work.
     pub fn tick(&mut self, state: &RaftGroupState, cx: &mut Context) -> bool {
         let now = cx.now.instant;
+        let overdue = self.unlogged.take_overdue(now);
+        self.lock_and_read(overdue, state, cx);
         self.call(state, cx, TxnLeader::tick);
         if self.reads.is_waiting() {
             self.reads.refuse_doubtful(state, self.output.time.read_time(state, cx), cx);
@@ -283,6 +342,7 @@ impl LeaderState {
             || !self.reads.scans.is_empty()
             // A lone voter's round ends as it begins, with no message that would bring us back.
             || self.reads.has_unserved(self.output.rounds.confirmed())
+            || self.unlogged.has_confirmed(self.output.rounds.confirmed())
             || self.output.time.now(cx).is_none()
     }
 
@@ -376,6 +436,7 @@ impl LeaderState {
             .resign(leader, &mut LeaderHost { output, reservation, state, cx }.context());
         let refusal = NotAttempted::not_leader(state.id(), leader);
         self.reads.refuse(Instant(u64::MAX), &refusal, cx);
+        self.unlogged.refuse(&refusal, cx);
     }
 
     fn coordinate(

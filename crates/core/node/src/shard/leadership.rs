@@ -9,6 +9,7 @@ use kore_partition::{RaftGroupCommand, TimeBounds};
 
 use super::leader_state::{BUSY, LeaderState};
 use super::raft_group_replica::RaftGroupReplica;
+use super::unlogged_reads::{RowsAnswer, RowsQuestion};
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
@@ -87,6 +88,25 @@ impl RaftGroupReplica {
         }
         self.leadership.requests += 1;
         leader_state.receive(source.from, letter, state, cx)
+    }
+
+    /// Handles the question if we lead. Otherwise relays it to the leader, if there is one.
+    pub fn admit_rows_question(&mut self, mut question: Box<RowsQuestion>, cx: &mut Context) {
+        let (is_open, state) = (self.is_open(cx), &self.applier.state);
+        let leader = self.raft.leader().filter(|&it| it != cx.id() && !question.source.relayed);
+        if let Some(leader_state) = self.leadership.state.as_mut().filter(|_| is_open) {
+            self.leadership.requests += 1;
+            leader_state.receive_rows_question(*question, self.raft.commit_index(), state, cx);
+        } else if let Some(leader) = leader {
+            question.source.relayed = true;
+            cx.send(leader, self.id().into(), PeerMessage::RowsQuestion(question));
+        }
+    }
+
+    pub fn admit_rows_answer(&mut self, answer: RowsAnswer, cx: &mut Context) {
+        if let Some(leader_state) = &mut self.leadership.state {
+            leader_state.receive_rows_answer(answer, &self.applier.state, cx);
+        }
     }
 
     /// Whether we lead, and take new work.

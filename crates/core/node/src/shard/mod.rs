@@ -59,6 +59,7 @@ mod tears;
 mod tier;
 mod time;
 mod unloading;
+mod unlogged_reads;
 mod vote_window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,6 +82,7 @@ use self::raft_group_replica::RaftGroupReplica;
 use self::replica_table::{RaftGroupSlot, ReplicaTable};
 pub(crate) use self::routes::LeaderRoutes;
 use self::snapshot_transfer::TransferThrottle;
+pub(crate) use self::unlogged_reads::{RowsAnswer, RowsQuestion};
 use crate::context::{Context, WorkerState};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
@@ -541,6 +543,13 @@ impl Shard {
                 if let Some(replica) = self.replicas.mark_ready(id) {
                     replica.receive_transfer(from, message, &mut self.throttle, cx);
                 }
+            }
+            PeerMessage::RowsQuestion(question) => {
+                self.with_replica(group, |it| it.admit_rows_question(question, cx))
+            }
+            PeerMessage::RowsAnswer(answer) => {
+                routes::confirm(&answer.source, from, cx);
+                self.with_replica(group, |it| it.admit_rows_answer(*answer, cx))
             }
             PeerMessage::NumberingAnswer(version) => {
                 self.with_replica(group, |it| it.confirm_numbering(version))

@@ -8,16 +8,17 @@ use kore_control::{
     ClusterMap, ClusterVersion, GroupId, MetadataChange, MetadataProposal, RebuildOrder,
 };
 use kore_model::{
-    Collection, Instant, LogIndex, Name, NodeId, NotAttempted, RaftGroupId, Response, Term,
+    Collection, Instant, LogEnd, LogIndex, Name, NodeId, NotAttempted, RaftGroupId, Response, Term,
     UnknownOutcome,
 };
 use kore_partition::{epoch, first_term};
 use rand::Rng;
 
+use super::map_check::MapCheck;
 use super::map_log::MapLog;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
-use crate::record::LogEntry;
+use crate::record::{LogEntry, LogId};
 use crate::replica::{LogStorage, RaftGroup, Salvage};
 use crate::stored::{decode_control_state, decode_proposal, encode_control_state, encode_proposal};
 use crate::wal::{WalLocation, WalRecord};
@@ -65,6 +66,8 @@ struct PendingChange {
     /// Such a change is acknowledged only under the site lease, as a batch is.
     reaches_standby: bool,
     is_applied: bool,
+    /// A barrier is not logged. It waits for this round of ReadIndex, and for the entries that were there.
+    barrier: Option<(u64, LogId)>,
 }
 
 impl ControlReplica {
@@ -163,6 +166,7 @@ impl ControlReplica {
         caller: Caller,
         proposal: MetadataProposal,
         deadline: Instant,
+        check: &mut MapCheck,
         cx: &mut Context,
     ) {
         self.propose_first_changes(cx);
@@ -176,7 +180,12 @@ impl ControlReplica {
         let is_busy = self.waiting.len() >= WAITING_MAX;
         match &mut self.replica {
             Some(replica) if replica.can_propose() && !is_busy => {
-                propose(replica, &proposal, cx);
+                let LogEnd { term, index } = replica.log_end();
+                let is_barrier = matches!(proposal.change, MetadataChange::Barrier);
+                let barrier = is_barrier.then(|| (check.want_round(), LogId::new(term, index)));
+                if !is_barrier {
+                    propose(replica, &proposal, cx);
+                }
                 let (token, dropped) = (proposal.token, proposal.change.dropped_name().cloned());
                 self.waiting.push_back(PendingChange {
                     token,
@@ -185,6 +194,7 @@ impl ControlReplica {
                     dropped,
                     reaches_standby: proposal.change.reaches_standby(),
                     is_applied: false,
+                    barrier,
                 });
             }
             Some(replica) if replica.is_leader() => cx.refuse(caller, BUSY),
@@ -284,7 +294,7 @@ impl ControlReplica {
                 {
                     log.record(version, proposal);
                 }
-                let is_theirs = |waiting: &PendingChange| waiting.token == token;
+                let is_theirs = |it: &PendingChange| it.token == token && it.barrier.is_none();
                 match result {
                     Ok(()) => {
                         for waiting in &mut self.waiting {
@@ -304,29 +314,42 @@ impl ControlReplica {
             }
             self.update_snapshot_state();
         }
+        replies
+    }
+
+    /// Adds the replies to those whose changes have been applied, or can no longer be awaited.
+    pub fn answer_callers(
+        &mut self,
+        rounds_ended: u64,
+        replies: &mut Vec<(Caller, Response)>,
+        cx: &Context,
+    ) {
+        let term = self.replica.as_ref().and_then(RaftGroup::established_term);
+        let is_passed = |(round, last): (u64, LogId)| {
+            round <= rounds_ended && term == Some(Term(last.term)) && last.index() <= self.index
+        };
         let is_still_dropping = |name: &Name| self.map.is_formed() && self.map.is_dropping(name);
         let done = Response::Changed { map_version: self.map.version };
         let is_done = |it: &PendingChange| {
-            it.is_applied
+            (it.is_applied || it.barrier.is_some_and(is_passed))
                 && !it.dropped.as_ref().is_some_and(is_still_dropping)
                 && !(it.reaches_standby && cx.has_site_lease_lapsed())
         };
-        answer(&mut self.waiting, is_done, &done, &mut replies);
+        answer(&mut self.waiting, is_done, &done, replies);
         let (now, leads) =
             (cx.now.instant, self.replica.as_ref().is_some_and(RaftGroup::is_leader));
         answer(
             &mut self.waiting,
             |_| !leads,
             &Response::Unknown(UnknownOutcome::Interrupted),
-            &mut replies,
+            replies,
         );
         answer(
             &mut self.waiting,
             |it| it.deadline <= now,
             &Response::Unknown(UnknownOutcome::TimedOut),
-            &mut replies,
+            replies,
         );
-        replies
     }
 
     fn apply(&mut self, entry: &LogEntry) -> Result<Option<Applied>, Corrupt> {

@@ -42,6 +42,10 @@ pub(super) struct MapCheck {
     /// Each node's last question, of those that wait for the next round of ReadIndex.
     questions: BTreeMap<NodeId, MapQuestion>,
     round: Option<Round>,
+    /// The numbers of the last round that was asked for by [`Self::want_round`], begun, and ended.
+    rounds_wanted: u64,
+    rounds_begun: u64,
+    pub rounds_ended: u64,
     /// When we first asked since the last answer.
     unanswered_since: Option<Instant>,
     /// The question that we relay for each node, and when it came.
@@ -63,6 +67,12 @@ impl MapCheck {
         let now = cx.now.instant;
         let wants_relay = now - *self.unanswered_since.get_or_insert(now) >= RELAY_AFTER;
         Self::send_question(asked, wants_relay, cx);
+    }
+
+    /// Asks for a round of ReadIndex that begins after now, and returns its number.
+    pub fn want_round(&mut self) -> u64 {
+        self.rounds_wanted = self.rounds_begun + 1;
+        self.rounds_wanted
     }
 
     pub fn ask_for_shards(&mut self, cx: &mut Context) {
@@ -127,7 +137,9 @@ impl MapCheck {
             return;
         };
         self.round.take_if(|round| round.term != term);
-        if self.round.is_none() && !self.questions.is_empty() {
+        let is_wanted = !self.questions.is_empty() || self.rounds_wanted > self.rounds_begun;
+        if self.round.is_none() && is_wanted {
+            self.rounds_begun += 1;
             control.begin_read_index(cx);
             let questions = std::mem::take(&mut self.questions);
             self.round = Some(Round { term, index: None, questions });
@@ -139,7 +151,7 @@ impl MapCheck {
             for (node, question) in std::mem::take(&mut round.questions) {
                 cx.send(node, GroupId::Control, PeerMessage::MapAnswer { question, version: ours });
             }
-            self.round = None;
+            (self.round, self.rounds_ended) = (None, self.rounds_begun);
         }
     }
 }

@@ -267,7 +267,7 @@ impl SystemWorker {
             Input::Tick => self.tick(cx),
             Input::Job { caller, job, deadline } => match job.body {
                 JobBody::AlterCluster(proposal) => {
-                    self.control.submit(caller, proposal, deadline, cx)
+                    self.control.submit(caller, proposal, deadline, &mut self.map_check, cx)
                 }
                 JobBody::Batch(_)
                 | JobBody::Read(_)
@@ -407,7 +407,7 @@ impl SystemWorker {
             return;
         }
         let earlier = cx.effects.len();
-        let replies = self.control.process_ready(&mut self.map_log, cx);
+        let mut replies = self.control.process_ready(&mut self.map_log, cx);
         if self.control.map.version > self.newest_version(cx) {
             self.next_map = Some(Arc::new(self.control.map.clone()));
         }
@@ -447,6 +447,7 @@ impl SystemWorker {
             cx.effects[earlier..].sort_by_key(|effect| matches!(effect, Effect::Leader { .. }));
         }
         self.map_check.finish(self.control.replica.as_mut(), cx);
+        self.control.answer_callers(self.map_check.rounds_ended, &mut replies, cx);
         for (caller, response) in replies {
             cx.reply(caller, response);
         }
@@ -533,6 +534,8 @@ impl SystemWorker {
             | PeerMessage::Stamp(_)
             | PeerMessage::Elected { .. }
             | PeerMessage::Share(..)
+            | PeerMessage::RowsQuestion(_)
+            | PeerMessage::RowsAnswer(_)
             | PeerMessage::NumberingAnswer(_)
             | PeerMessage::Txn(_)
             | PeerMessage::Transfer(_) => {}

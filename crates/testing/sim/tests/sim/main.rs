@@ -73,6 +73,7 @@ mod trust_disk_events;
 mod trust_disk_tables;
 mod trust_in_a_move;
 mod trusted;
+mod unlogged_reads;
 mod unsaved_proof;
 mod upgrades;
 mod wide_failover;

@@ -86,25 +86,6 @@ fn a_replica_with_no_room_for_its_log_still_helps_to_elect_a_leader() {
     assert!(is_read_after_a_restart(HostId(0), true).unwrap(), "known issue 478: the get waited");
 }
 
-/// One replica is down, and another's file system has no byte left. `kore table get` sends such a batch.
-#[test]
-#[should_panic(expected = "known issue 5502")]
-fn a_replica_with_no_room_for_its_log_still_helps_to_serve_a_batch_of_reads() {
-    let is_read = |is_full: bool| -> Judgement<bool> {
-        let mut world = World::new(Shape::plain(3, 1), 0)?;
-        world.run_for(Duration::from_secs(10))?;
-        world.cluster.kill(HostId(2));
-        world.run_for(Duration::from_secs(5))?;
-        world.cluster[HostId(1)].disk.set_full(is_full);
-        world.run_for(Duration::from_secs(10))?;
-        assert_eq!(world.call(Request::Get(key()), CALL_TIMEOUT)?, Response::Row(None));
-        let response = world.call(Request::Batch(Batch::new().read(key())), CALL_TIMEOUT)?;
-        Ok(matches!(response, Response::Final(Ok(_))))
-    };
-    assert!(is_read(false).unwrap());
-    assert!(is_read(true).unwrap(), "known issue 5502: the batch waited");
-}
-
 /// The follower's log has room for its first marks, and is full before it has heard its leader's time.
 #[test]
 fn a_replica_that_restarts_with_little_room_still_helps_to_serve_reads() -> Judgement {

@@ -7,7 +7,7 @@ use kore_model::{
     Batch, Key, PartitionId, RaftGroupId, Request, RequestId, Response, Scan, SnapshotAnswer,
     SnapshotId, SnapshotRequest, SnapshotStep,
 };
-use kore_sim::{CALL_TIMEOUT, CallId, Delivery, Judgement, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, CallId, Delivery, HostId, Judgement, Shape, TABLE, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOME: PartitionId = PartitionId(0);
@@ -46,6 +46,30 @@ fn a_pause_that_nobody_ends_is_over_within_two_seconds() -> Judgement {
     let take = SnapshotStep::Take { after, tables: vec![(TABLE.into(), 10 * SECOND)] };
     assert!(matches!(step(&mut world, 1, take)?, SnapshotAnswer::Refused { .. }));
     Ok(())
+}
+
+/// One replica is down, and another's file system has no byte left. `kore table export` takes a snapshot.
+#[test]
+#[should_panic(expected = "known issue 5502")]
+fn a_replica_with_no_room_for_its_log_still_helps_to_take_a_snapshot() {
+    let is_taken = |is_full: bool| -> Judgement<bool> {
+        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        world.run_for(10 * SECOND)?;
+        world.cluster.kill(HostId(2));
+        world.run_for(5 * SECOND)?;
+        world.cluster[HostId(1)].disk.set_full(is_full);
+        world.run_for(10 * SECOND)?;
+        let paused = step(&mut world, 1, SnapshotStep::Pause(SECOND))?;
+        let SnapshotAnswer::Paused(after) = paused else { panic!("{paused:?}") };
+        let step = SnapshotStep::Take { after, tables: vec![(TABLE.into(), 10 * SECOND)] };
+        let request = SnapshotRequest { group: RaftGroupId(0), id: SnapshotId(1), step };
+        let response = world.call(Request::Snapshot(request.into()), CALL_TIMEOUT)?;
+        Ok(
+            matches!(response, Response::Snapshot(it) if !matches!(*it, SnapshotAnswer::Refused { .. })),
+        )
+    };
+    assert!(is_taken(false).unwrap());
+    assert!(is_taken(true).unwrap(), "known issue 5502: the snapshot waited");
 }
 
 /// Each batch is resolved long after the next has voted, so there is always an intent.
