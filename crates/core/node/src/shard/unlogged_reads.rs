@@ -81,7 +81,7 @@ enum FoundRows {
 /// A client's batch, as its leader got it.
 pub(super) struct ReadingBatch {
     pub caller: Caller,
-    pub plan: BatchPlan,
+    pub plan: Box<BatchPlan>,
     pub deadline: Instant,
 }
 
