@@ -95,6 +95,9 @@ Each count on the right is one build, on top of the one before it. Two rows of o
 The steps up to the writer left the simulator's trace hash as it was, in 30 plain seeds and 30 mixed ones. Only the Forget changes what is logged.
 A build of the same code beside other changes had 54,840, so the compiler's choices move a count by a few hundred.
 
+With `--time`, the two builds ran in turn on one spare core of a busy machine. Their medians were 20.5, 18.2, 14.8, 15.0 and 15.6 µs before, and 20.1, 13.4, 13.0, 13.1 and 13.2 after.
+That suggests about 2 µs of the nodes' 95. It was not measured on a quiet machine, or on real nodes. With all the steps but the last, 1,180 fresh seeds passed, over eighteen modes.
+
 The same work found that a put prefetched the free slot that it had just taken. It now prefetches the next.
 
 Tried, and not kept:
