@@ -178,6 +178,9 @@ func (c *call) share() (uint32, time.Duration) {
 // overload had already outlasted its timeout when it began.
 func (c *call) holdBack(overloadedSince time.Duration) error {
 	c.ticket, c.lastRefusal = lastTicket, overloaded()
+	if monotonic()-c.began >= holdMax {
+		c.ticket = 0
+	}
 	if c.began-overloadedSince >= c.deadline-c.began || monotonic()+holdPause >= c.retryCutoff {
 		return c.giveUp()
 	}

@@ -22,6 +22,8 @@ const (
 	// A refused call gets lastTicket, which passes no share, and is held for holdPause at a time.
 	lastTicket = wholeShare
 	holdPause  = 100 * time.Millisecond
+	// An older call draws a new ticket each time, or an overload that never ends would starve it.
+	holdMax = 5 * time.Second
 )
 
 // shares has, for each overloaded Raft group, the highest ticket that it takes.

@@ -22,7 +22,16 @@ import * as pb from "./messages.js";
 import type { Pipeline } from "./pipeline.js";
 import { RepeatPacer } from "./repeats.js";
 import type { Router } from "./router.js";
-import { drawTicket, HOLD_PAUSE, LAST_TICKET, type Limit, overloaded, REPEAT_PAUSE, WHOLE_SHARE } from "./shares.js";
+import {
+  drawTicket,
+  HOLD_MAX,
+  HOLD_PAUSE,
+  LAST_TICKET,
+  type Limit,
+  overloaded,
+  REPEAT_PAUSE,
+  WHOLE_SHARE,
+} from "./shares.js";
 import type { RequestId } from "./values.js";
 import { backoff, monotonic, Notifier, RetryBudget } from "./waiting.js";
 
@@ -213,7 +222,7 @@ class Call {
    * outlasted its timeout when it began.
    */
   async #holdBack({ since }: Limit): Promise<void> {
-    this.#ticket = LAST_TICKET;
+    this.#ticket = monotonic() - this.#began < HOLD_MAX ? LAST_TICKET : 0;
     this.#lastRefusal = overloaded();
     if (this.#began - since >= this.#deadline - this.#began || monotonic() + HOLD_PAUSE >= this.#retryCutoff)
       throw this.#giveUp();

@@ -12,6 +12,8 @@ export const REPEAT_PAUSE = 250;
 /** A refused call gets the last ticket, which passes no share, and is held for `HOLD_PAUSE` at a time. */
 export const LAST_TICKET = WHOLE_SHARE;
 export const HOLD_PAUSE = 100;
+/** An older call draws a new ticket each time, or an overload that never ends would starve it. */
+export const HOLD_MAX = 5000;
 const LIFETIME = 500;
 /** A group's overload has ended if its share has lapsed for this long. */
 const BREAK = 3000;

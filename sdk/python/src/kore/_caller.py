@@ -18,7 +18,7 @@ from ._errors import KoreError, NotAttemptedError, Reason, UnknownOutcomeError, 
 from ._pipeline import Attempt, Pipeline
 from ._repeats import RepeatPacer
 from ._router import Router, group_of
-from ._shares import HOLD_PAUSE, LAST_TICKET, REPEAT_PAUSE, WHOLE_SHARE, Limit, draw_ticket, overloaded
+from ._shares import HOLD_MAX, HOLD_PAUSE, LAST_TICKET, REPEAT_PAUSE, WHOLE_SHARE, Limit, draw_ticket, overloaded
 from ._values import RequestId, to_seconds
 from ._waiting import RetryBudget, backoff
 from .v1.batch_pb2 import Unit
@@ -174,7 +174,8 @@ class _Call:
 
         It fails if it has no time left, or if the overload had already outlasted its timeout when it began.
         """
-        self.ticket, self.last_refusal = LAST_TICKET, overloaded()
+        self.ticket = LAST_TICKET if monotonic() - self.began < HOLD_MAX else 0
+        self.last_refusal = overloaded()
         if self.began - limit.since >= self.deadline - self.began or monotonic() + HOLD_PAUSE >= self.retry_cutoff:
             raise self._give_up()
         await asyncio.sleep(HOLD_PAUSE)
@@ -236,7 +237,11 @@ class _Call:
         elif not failure.retryable:
             await self._check_name(failure)
             is_free = False
-        elif failure.reason is Reason.BUSY and not self.unknown and (limit := self._limit(monotonic())).share < WHOLE_SHARE:
+        elif (
+            failure.reason is Reason.BUSY
+            and not self.unknown
+            and (limit := self._limit(monotonic())).share < WHOLE_SHARE
+        ):
             await self._hold_back(limit)
             return
         elif not (is_free := failure.reason is Reason.NOT_LEADER):

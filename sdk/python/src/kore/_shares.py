@@ -17,6 +17,8 @@ REPEAT_PAUSE = 0.25
 # A refused call gets the last ticket, which passes no share, and is held for this long at a time.
 LAST_TICKET = WHOLE_SHARE
 HOLD_PAUSE = 0.1
+# An older call draws a new ticket each time, or an overload that never ends would starve it.
+HOLD_MAX = 5.0
 _LIFETIME = 0.5
 # A group's overload has ended if its share has lapsed for this long.
 _BREAK = 3.0

@@ -11,7 +11,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
     Batch, GeneratedId, Instant, Invalid, NodeId, NotAttempted, Request, RequestId, Response,
-    Share, ShareLimit, Shares, Ticket, Timestamp, UnknownOutcome, limits,
+    Share, ShareLimit, Shares, Timestamp, UnknownOutcome, limits,
 };
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
@@ -26,7 +26,7 @@ use super::pending_call::{CallStage, PendingCall};
 use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
 use super::repeats::{PROBE_GAP, RepeatPacer, RequestDigest};
 use super::router::Router;
-use super::shedding::{HeldCalls, is_refused, is_worth_holding};
+use super::shedding::{HeldCalls, is_refused, prepare_hold};
 use super::{ClientStats, ClientTask, Effect, Input, PrefetchDepth};
 
 /// A node is suspected if a response is due and it sends nothing at all for this long. Its peers
@@ -329,13 +329,12 @@ impl<W> Dispatcher<W> {
         limit: ShareLimit,
         effects: &mut Vec<Effect<W>>,
     ) {
-        let pending = &mut call.pending;
-        if self.held.len() >= HELD_MAX || !is_worth_holding(now, pending, limit) {
-            return self.advance(now, call, Some(Response::NotAttempted(Share::REFUSAL)), effects);
+        match prepare_hold(now, &mut call.pending, limit) {
+            Some(until) if self.held.len() < HELD_MAX => {
+                self.held.hold(now, limit.group, until, call)
+            }
+            _ => self.advance(now, call, Some(Response::NotAttempted(Share::REFUSAL)), effects),
         }
-        (pending.stage, pending.confirmation) = (CallStage::Ready(now), None);
-        (pending.ticket, pending.last_refusal) = (Some(Ticket::LAST), Some(Share::REFUSAL));
-        self.held.hold(now, limit.group, pending.retry_cutoff, call);
     }
 
     fn on_response(

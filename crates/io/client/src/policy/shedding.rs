@@ -3,6 +3,7 @@
 //!
 //! A refused call is *held*, unsent, until no share limits it. So a short overload only delays it, and it
 //! never takes the place of a new call. It fails at once if the overload has already outlasted its timeout.
+//! A call with a long timeout is held only for the first seconds, and then draws tickets until one passes.
 
 use std::time::Duration;
 
@@ -17,11 +18,13 @@ const REPEAT_PAUSE: Duration = Duration::from_millis(250);
 /// A repeat whose deadline comes within the pause ends up to this much early, so that many share one timer.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(25);
 const HOLD_CHECK_PERIOD: Duration = Duration::from_millis(100);
+/// An older call draws a new ticket at each check, or an overload that never ends would starve it.
+const HOLD_MAX: Duration = Duration::from_secs(5);
 
 /// The calls that wait for an overload to end. There may be seconds' worth, so a check does not read them.
 #[derive(Debug)]
 pub struct HeldCalls<T> {
-    /// Each with the group that it waits for, and the time at which it gives up.
+    /// Each with the group that it waits for, and the time at which it stops waiting.
     calls: Vec<(RaftGroupId, Instant, T)>,
     next_check: Instant,
 }
@@ -48,7 +51,7 @@ impl<T> HeldCalls<T> {
         (!self.calls.is_empty()).then_some(self.next_check)
     }
 
-    /// Removes the calls whose group has room again, or that give up before the next check.
+    /// Removes the calls whose group has room again, or that stop waiting before the next check.
     pub fn take_due(&mut self, now: Instant, shares: &Shares) -> Vec<T> {
         if now < self.next_check {
             return Vec::new();
@@ -65,9 +68,17 @@ impl<T> HeldCalls<T> {
     }
 }
 
-/// Whether a refused call should be held. If not, waiting would probably be in vain.
-pub fn is_worth_holding(now: Instant, call: &PendingCall, limit: ShareLimit) -> bool {
-    call.submitted_at < limit.since + call.timeout() && now + HOLD_CHECK_PERIOD < call.retry_cutoff
+/// Makes a refused call ready to be held, and returns until when. `None` if waiting would probably be in vain.
+pub fn prepare_hold(now: Instant, call: &mut PendingCall, limit: ShareLimit) -> Option<Instant> {
+    let has_lasted = call.submitted_at >= limit.since + call.timeout();
+    if has_lasted || now + HOLD_CHECK_PERIOD >= call.retry_cutoff {
+        return None;
+    }
+    let draws_again_at = call.submitted_at + HOLD_MAX;
+    call.ticket = (now < draws_again_at).then_some(Ticket::LAST);
+    (call.stage, call.confirmation) = (CallStage::Ready(now), None);
+    call.last_refusal = Some(Share::REFUSAL);
+    Some(draws_again_at.min(call.retry_cutoff))
 }
 
 /// Applies the share that limits a call whose next copy is due. Returns whether it refuses the call.

@@ -143,6 +143,19 @@ fn a_held_call_fails_as_busy_when_its_time_is_nearly_up() {
 }
 
 #[test]
+fn a_call_with_a_long_timeout_gets_through_an_overload_that_never_ends() {
+    let mut story = Story::new();
+    story.timeout = 12 * TIMEOUT;
+    story.put();
+    story.limit(P0, 100);
+    story.answer(busy(100));
+    story.limit_for(TIMEOUT, P0, 100);
+    assert_eq!(story.sent.len(), 1);
+    story.limit_for(TIMEOUT, P0, 100);
+    assert_eq!((story.sent.len(), story.finished.len()), (2, 0));
+}
+
+#[test]
 fn an_overload_counts_towards_the_next_unless_there_is_a_long_break() {
     for (break_ms, is_held) in [(3000, false), (3500, true)] {
         let mut story = Story::new();

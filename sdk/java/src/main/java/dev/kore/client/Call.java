@@ -296,7 +296,7 @@ abstract class Call<T> implements Pipeline.Receiver {
    * had already outlasted its timeout when it began.
    */
   private void holdBack(Shares.Share share) {
-    ticket = Shares.LAST_TICKET;
+    ticket = Time.now() - began < Shares.HOLD_MAX ? Shares.LAST_TICKET : 0;
     lastRefusal = Shares.overloaded();
     if (began - share.since() >= deadline - began
         || Time.now() + Shares.HOLD_PAUSE >= retryCutoff

@@ -21,6 +21,9 @@ final class Shares {
   /** Such a call is held for this long at a time. */
   static final long HOLD_PAUSE = 100 * Time.MS;
 
+  /** An older call draws a new ticket each time, or an endless overload would starve it. */
+  static final long HOLD_MAX = 5000 * Time.MS;
+
   private static final long LIFETIME = 500 * Time.MS;
 
   /** A group's overload has ended if its share has lapsed for this long. */
