@@ -1,0 +1,1 @@
+k=$1; shift; for f in "$@"; do echo "$f"; timeout 40 $k bench orders --local 3 --json --preload 0 --log-size 512MiB --dir /dev/shm/gate --warm-up 0s --clients 300 --groups 1 --shards 1 --raft-groups 12 --threads 3 $f 2>/dev/null | python3 /tmp/gate/show.py; done
