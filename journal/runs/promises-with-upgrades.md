@@ -56,7 +56,10 @@ The modes were `--mixed`, `--relays`, `--transactions`, `--recovery`, `--timers`
 - **7610050, `--relays`.** A group has one replica, whose node gets an old disk and is trusted. The group never serves again: the replica has an empty log beside a state at entry 582, is incomplete, and waits on probation for itself.
   The old disk's replica was discarded as it started, and the status says that the majority is lost. So Kore may be rightly waiting for `recover`, which this run's operator does not give. That is argued.
 
-All have been settled since. The check of epochs now accepts an event that the epoch's leader has too, and 7410080, 7610240 and 7717216 pass with no change to Kore.
+All have been settled since. The check of epochs now accepts such an event if the feed's store has borne the reader's epoch, and that epoch's leader has the same event. 7410080, 7610240 and 7717216 pass with no change to Kore.
+With a feed that waits for no confirmation planted, the old check and the new one fail the same 30 of 271 seeds of `--relays --recovery`, from 8300000.
+A first version asked only the leader. It caught that bug in 1 seed of 600, since a stale feed's events are mostly right.
+Neither the old check nor that version caught `ring-of-any-epoch` in 1,200 seeds. A unit test catches it.
 In 7610050, trust does not cover a replica that came with a move and has no log. Its status asks for `recover`, the simulated operator now runs that, and the seed passes.
 
 ## By reading

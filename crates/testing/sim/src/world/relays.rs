@@ -93,6 +93,8 @@ struct Connection {
     incarnation: Incarnation,
     /// The replica's own question, until it has caught up.
     question: Option<Question>,
+    /// The latest epoch whose name its store has borne since then.
+    epoch_borne: u64,
     cursor: Offset,
     in_flight: Option<RingPage>,
     deadline: Time,
@@ -148,18 +150,24 @@ impl World {
         Some(epoch_of_term(Term(self.cluster.events_of(host)?.first_term(log.partition))))
     }
 
-    /// The latest epoch after `stored` whose leader has this very record. A store bears an earlier epoch's
-    /// name while it takes the last entries from before the gap, which the new leader has committed.
-    fn later_epoch_with(&self, log: EventLogId, record: &Record, stored: u64) -> Option<u64> {
-        let epoch_with_record = |host| {
-            let epoch = self.epoch_led(host, log).filter(|&it| it > stored)?;
-            let store = self.cluster.events_of(host)?;
-            let page = store.read(log.stream, log.partition, record.offset, 1).ok()?.ok()?;
-            let mut records = kore_records::decode(page.record_batches.concat().into()).flatten();
-            let is_in_epoch = self.epoch_stored(host, log) == Some(epoch);
-            (is_in_epoch && records.any(|it| it == *record)).then_some(epoch)
+    /// Whether a leader of the epoch has this very record. A store that has adopted that epoch bears an earlier
+    /// one's name again while it takes the last entries from before the gap.
+    fn leader_has(&self, epoch: u64, log: EventLogId, record: &Record) -> bool {
+        let is_in_epoch = |&host: &HostId| {
+            [self.epoch_led(host, log), self.epoch_stored(host, log)] == [Some(epoch); 2]
         };
-        self.cluster.leaders_of(log.partition).into_iter().filter_map(epoch_with_record).max()
+        let page = |host| {
+            self.cluster
+                .events_of(host)?
+                .read(log.stream, log.partition, record.offset, 1)
+                .ok()?
+                .ok()
+        };
+        let pages =
+            self.cluster.leaders_of(log.partition).into_iter().filter(is_in_epoch).filter_map(page);
+        let mut records =
+            pages.flat_map(|it| kore_records::decode(it.record_batches.concat().into()));
+        records.any(|it| it.is_ok_and(|it| it == *record))
     }
 
     fn knows_stream(&self, host: HostId, log: EventLogId) -> bool {
@@ -386,7 +394,15 @@ impl Relays {
             (Some(self.ask(world, source, feed.log)?), world.now() + TIMEOUT);
         // Now and then a replica is wrong about where to begin, which the ring must notice.
         let cursor = Offset(from.0 + u64::from(self.rng.percent(3)));
-        Some(Connection { source, incarnation, question, cursor, in_flight: None, deadline })
+        Some(Connection {
+            source,
+            incarnation,
+            question,
+            epoch_borne: 0,
+            cursor,
+            in_flight: None,
+            deadline,
+        })
     }
 
     /// The replica's side of a feed. It fails if the events have been dropped.
@@ -396,7 +412,8 @@ impl Relays {
         log: EventLogId,
         connection: &mut Connection,
     ) -> Result<(), ()> {
-        let Connection { source, question, cursor, in_flight, deadline, .. } = connection;
+        let Connection { source, question, epoch_borne, cursor, in_flight, deadline, .. } =
+            connection;
         let Some(epoch) = world.epoch_stored(*source, log) else { return Ok(()) };
         question.take_if(|it| {
             let stored =
@@ -404,13 +421,18 @@ impl Relays {
             self.answer(world, *source, log, *it).is_some_and(|end| Some(end) <= stored)
                 && it.epoch == epoch
         });
+        if question.is_none() {
+            *epoch_borne = epoch.max(*epoch_borne);
+        }
         if question.is_some() || in_flight.is_some() || !world.knows_stream(*source, log) {
             return Ok(());
         }
         match self.read(world, *source, log, *cursor) {
             Ok(page) if page.next > page.first => {
                 for record in kore_records::decode(page.batches.clone()).flatten() {
-                    let epoch = world.later_epoch_with(log, &record, epoch).unwrap_or(epoch);
+                    let is_kept =
+                        *epoch_borne > epoch && world.leader_has(*epoch_borne, log, &record);
+                    let epoch = if is_kept { *epoch_borne } else { epoch };
                     let latest =
                         self.epochs.entry((log, record.offset, record.event.value)).or_default();
                     *latest = epoch.max(*latest);
