@@ -26,6 +26,9 @@ use crate::table::{KeyRange, OrderedKey, RowRef, Sorting, Table};
 use crate::totals::STEP_BYTES;
 use crate::{ApplyPosition, BatchPart, Collection, RaftGroupState, ReadTime, SubBatch};
 
+/// What a scan pays to add a key to the index of a table that is too large for the cache.
+const SORT_STEPS: usize = 4;
+
 pub(crate) const QUERY_IS_CHECKED: &str = "a scan is checked before it reaches a shard";
 
 /// The result of trying to read a page from the applied state.
@@ -71,9 +74,11 @@ impl RaftGroupState {
         let Some(table) = self.tables.get_mut(&id) else {
             return PageRead::Found(ScanPage { is_done: true, ..ScanPage::default() }, 0);
         };
+        let price = if table.len() > Self::SCAN_STEPS_MAX { SORT_STEPS } else { 1 };
+        let keys_max = Self::SCAN_STEPS_MAX / price;
         let steps = match scan.counts_whole_table() {
             true => 0,
-            false => table.build_order(Sorting::of(scan), &scan.prefix, Self::SCAN_STEPS_MAX),
+            false => price * table.build_order(Sorting::of(scan), &scan.prefix, keys_max),
         };
         let table = &self.tables[&id];
         match scan.view {

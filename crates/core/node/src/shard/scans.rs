@@ -182,6 +182,8 @@ impl Scanner {
             }
             match read {
                 PageRead::Found(page, _) => {
+                    // An export keeps every shard at its budget, and its rows are sent by the shards too.
+                    cx.state.scan_budget.spend(if is_ordered { 0 } else { page.rows.len() });
                     let response = self.finish_page(page, *table, scan, state, cx);
                     cx.reply(*caller, response)
                 }
