@@ -29,6 +29,7 @@ Read these five first:
 | [ordered-tables](ordered-tables.md) | How are the last 50 rows found quickly? | Replicas keep the indexes of scans, and a node merges the groups' pages. | Stands. |
 | [indexes](indexes.md) | How are rows found by a field? | Each replica derives an index from its rows. A page is read again unless no group's part has changed since before it was asked for. | Stands. |
 | [scans](scans.md) | How is a hash table listed? | From an ordered index that exists only while it is used, a bounded step for each request. | Stands. |
+| [queries](queries.md) | How are rows filtered, added up and exported quickly? | On the shards, as part of a scan. A sum reads slots, and an export reads ahead. | Stands. |
 | [table-snapshots](table-snapshots.md) | How does a scan see whole batches? | Leaders pause for one round trip, every replica keeps old rows, and each home settles what was undecided. | Stands. |
 | [change-streams](change-streams.md) | How does a table publish its changes and expiries? | The command that changes a row publishes the event, on the same partition. | Stands. |
 | [names](names.md) | How are names safe when a node's map is stale? | A dropped name stays reserved until every partition has logged the drop. Only the control group's leader may say that a name does not exist. | Stands. |

@@ -1,0 +1,63 @@
+# Filters, sums and fast exports
+
+**A query is part of a scan, and runs on the shards. A sum reads a snapshot in the order of its slots, with no index.
+An export reads 16 partitions ahead, and a shard that logs nothing gives scans all its time.**
+
+## The problem
+
+At 500,000 orders, an export took 14 times as long as PostgreSQL's, and a sum 250 times, since every row went to the client.
+A scan read one page at a time. An idle shard served one slice and then slept until its next tick, 10 ms later.
+The command made a write for each row.
+
+## The options
+
+Only those in bold were built.
+
+| question | options |
+|---|---|
+| How is a sum read? | Through the scan's index, which must first sort every key, as **live and routed sums** still do. By a pass that the table must remember and clean up. **By slot, with the key that each changed slot had at the mark.** That adds about 96 bytes to each old row, and a cursor that is valid at one replica, so a group starts again after a failover. |
+| Why not export by slot too? | Rows that have been printed cannot be taken back, so a failover would end the export. |
+| Who adds the groups up? | Each library, with decimals in five languages. **One node, with its progress in the cursor,** so a table of any size fits any timeout. |
+| Numbers | Floats, whose sum depends on the order. **Their digits as written:** a prefix-free encoding to compare, and 24 digits on each side of the point to add. |
+| The parser | A SIMD parser, with more dependencies. **`serde_json`, with a visitor that builds no tree.** It was about half of a sum's 500 ns a row. |
+| A node from before queries | It ignores unknown fields, and would return every row. **A query has values of `detail` of its own,** which it refuses. |
+
+## Figures
+
+Three nodes, 512 partitions, a tmpfs, and a 32-core VM. Orders are 130 bytes of JSON. PostgreSQL 15 has typed columns, and no standby.
+Old and new took turns, three times each, and every count and sum was checked. Times are in ms, through each command.
+
+| | before | after | PostgreSQL | with `jsonb` |
+|---|--:|--:|--:|--:|
+| sum of 500,000 | | 51; 51; 51 | 46; 51; 48 | 104; 122; 111 |
+| export of 500,000 | 3,609; 3,486; 3,674 | 576; 547; 549 | 321; 317; 309 | 748; 684; 740 |
+| the same over HTTP, keys already sorted | 2,553; 3,113; 3,000 | 1,923; 2,009; 2,111 | | |
+| `stream fetch` of 500,000 | 2,996; 2,929; 3,040 | 756; 737; 740 | | |
+| sum of 5 million | | 278; 256; 281 | | |
+| export of 5 million | | 5,352; 5,025; 5,409 | | |
+
+The old export of 5 million did not end within its run's limit, which took PostgreSQL's turn with it. PG5
+
+HTTP gains little, because its caller asks for one page after another. The changes were not timed one by one, but for
+`stream fetch` on six cores: 4,205 ms before, 1,326 with one write for each page, and 788 with reading ahead.
+
+Beside 55,000 order updates a second on the same table, with sums or exports back to back, in runs of 6 s:
+
+| p99 of updates, ms | |
+|---|--:|
+| alone | 18; 17; 18 |
+| beside sums | 86; 23; 21 |
+| beside exports | 172; 75; 62 |
+| beside the old export, one run | 40 |
+
+The host took 43 s of CPU from the first of those rounds, and 15 from each of the others. **Neither meets the target of 20 ms.**
+
+## Wrong guesses
+
+- **A shard with few inputs is idle.** A slowed shard batches more, and so has fewer. At 8,000 updates a second on six cores, sums
+  raised the median from 1.4 to 26 ms. Judged by its log too, it went from 2.4 to 5.8.
+- **The old budget protects commits.** It had, only because an export used one shard at a time. After the figures above, sorting a key
+  was made to cost four steps and a row two. LOCAL3
+- **An empty prefix is free.** `memcmp` on an empty slice's dangling pointer was a quarter of a sum's profile.
+
+The script is `lab/queries.py`, in the commit "lab: time exports and sums beside PostgreSQL and the main job".
