@@ -36,7 +36,8 @@ Old and new took turns, three times each, and every count and sum was checked. T
 | sum of 5 million | | 278; 256; 281 | | |
 | export of 5 million | | 5,352; 5,025; 5,409 | | |
 
-The old export of 5 million did not end within its run's limit, which took PostgreSQL's turn with it. PG5
+The old export of 5 million did not end within its run's limit, which took PostgreSQL's turn with it.
+In one run on six cores of another, busy machine, PostgreSQL took 264 ms for that sum and 4,030 for that export.
 
 HTTP gains little, because its caller asks for one page after another. The changes were not timed one by one, but for
 `stream fetch` on six cores: 4,205 ms before, 1,326 with one write for each page, and 788 with reading ahead.
@@ -57,7 +58,9 @@ The host took 43 s of CPU from the first of those rounds, and 15 from each of th
 - **A shard with few inputs is idle.** A slowed shard batches more, and so has fewer. At 8,000 updates a second on six cores, sums
   raised the median from 1.4 to 26 ms. Judged by its log too, it went from 2.4 to 5.8.
 - **The old budget protects commits.** It had, only because an export used one shard at a time. After the figures above, sorting a key
-  was made to cost four steps and a row two. LOCAL3
-- **An empty prefix is free.** `memcmp` on an empty slice's dangling pointer was a quarter of a sum's profile.
+  was made to cost four steps and a row two. On six noisy cores at 8,000 updates a second, exports then added 12, 2 and 7 ms to the median,
+  against 9, 18 and 14, and took 1.5 times as long. The p99 showed no clear gain, and a fourth run, on an overloaded machine, added 29.
+  What else delays commits is not known. Fewer partitions at once, or slices bounded by time, are untried.
+- **An empty prefix is free.** `memcmp` was a quarter of a sum's profile, probably from an empty slice's dangling pointer. Its removal was not timed alone.
 
 The script is `lab/queries.py`, in the commit "lab: time exports and sums beside PostgreSQL and the main job".
