@@ -12,7 +12,7 @@ use crate::table::RowRef;
 use crate::{PageRead, RaftGroupState};
 
 /// To read this much JSON takes about as long as a step of a scan.
-pub(crate) const STEP_BYTES: usize = 512;
+pub(crate) const STEP_BYTES: usize = 256;
 /// What visiting a slot counts for, besides its value.
 const SLOT_BYTES: usize = 32;
 

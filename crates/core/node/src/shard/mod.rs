@@ -88,6 +88,7 @@ use crate::local_message::LocalMessage;
 use crate::message;
 use crate::record::LogEntry;
 use crate::replica::{LogStorage, RAFT_TICK, Salvage};
+use crate::state::Activity;
 use crate::wal::{WalLocation, WalRecord};
 use crate::{
     Corrupt, DecodedCheckpoint, Effect, Envelope, Input, Job, JobKind, WorkerId, WorkerStatus,
@@ -571,8 +572,9 @@ impl Shard {
                 self.replicas.visit_all(|_| true);
             }
             LocalMessage::RenewScanBudget => {
-                let work = cx.state.work();
-                if cx.state.scan_budget.renew_if_idle(cx.now.instant, work) {
+                let done =
+                    Activity { inputs: cx.state.inputs, logged_bytes: cx.state.wal.written() };
+                if cx.state.scan_budget.renew_if_idle(cx.now.instant, done) {
                     self.replicas.visit_all(|replica| replica.resume_scans(cx));
                 }
             }

@@ -15,12 +15,19 @@ const EARNED_PER_BYTE: i64 = 2;
 /// node has about four leaders' nodes sending to it.
 const SENDERS: u64 = 4;
 const BYTES_PER_SECOND_MIN: u64 = 16 << 20;
-/// A shard does [`RaftGroupState::SCAN_STEPS_MAX`] steps in this time, and at most one page more, unless
-/// it is idle.
+/// A shard does [`RaftGroupState::SCAN_STEPS_MAX`] steps in this time, unless it is idle. What a page takes
+/// beyond that comes out of the next period.
 const BUDGET_PERIOD: Duration = Duration::from_millis(5);
-/// A shard is idle below this much [work](crate::context::WorkerState::work) in a millisecond. Its scans
-/// alone make about a third of that.
-const IDLE_WORK_PER_MS: u128 = 30;
+/// A shard is idle below this many inputs and logged bytes in a millisecond. Its scans alone make about a
+/// third of the inputs, and one small batch in a period exceeds the bytes.
+const IDLE_PER_MS: Activity = Activity { inputs: 30, logged_bytes: 32 };
+
+/// What a shard has done since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Activity {
+    pub inputs: u64,
+    pub logged_bytes: u64,
+}
 
 /// The steps that a shard's scans have taken lately.
 #[derive(Debug, Default)]
@@ -30,8 +37,8 @@ pub(crate) struct ScanBudget {
     /// Whether the shard has been asked to renew it early.
     has_asked: bool,
     is_idle: bool,
-    /// When `is_idle` was judged, and the shard's work until then.
-    judged: (Instant, u64),
+    /// When `is_idle` was judged, and what the shard had then done.
+    judged: (Instant, Activity),
 }
 
 impl ScanBudget {
@@ -40,8 +47,11 @@ impl ScanBudget {
     }
 
     pub fn has_room(&mut self, now: Instant) -> bool {
-        if now - self.since >= BUDGET_PERIOD {
-            (self.since, self.spent, self.has_asked) = (now, 0, false);
+        let periods = (now - self.since).div_duration_f32(BUDGET_PERIOD) as usize;
+        if periods > 0 {
+            let earned = periods.saturating_mul(RaftGroupState::SCAN_STEPS_MAX);
+            (self.since, self.spent) = (now, self.spent.saturating_sub(earned));
+            self.has_asked = false;
         }
         self.spent < RaftGroupState::SCAN_STEPS_MAX
     }
@@ -52,12 +62,14 @@ impl ScanBudget {
             && !std::mem::replace(&mut self.has_asked, true)
     }
 
-    /// Returns whether it has been renewed. `work` is all that the shard has ever done.
-    pub fn renew_if_idle(&mut self, now: Instant, work: u64) -> bool {
-        let (elapsed, done) = (now - self.judged.0, work - self.judged.1);
+    /// Returns whether it has been renewed.
+    pub fn renew_if_idle(&mut self, now: Instant, done: Activity) -> bool {
+        let (elapsed, before) = (now - self.judged.0, self.judged.1);
         if elapsed >= BUDGET_PERIOD {
-            self.is_idle = u128::from(done) < IDLE_WORK_PER_MS * elapsed.as_millis();
-            self.judged = (now, work);
+            let millis = elapsed.as_millis() as u64;
+            self.is_idle = done.inputs - before.inputs < IDLE_PER_MS.inputs * millis
+                && done.logged_bytes - before.logged_bytes < IDLE_PER_MS.logged_bytes * millis;
+            self.judged = (now, done);
         }
         if self.is_idle {
             (self.since, self.spent, self.has_asked) = (now, 0, false);
@@ -88,5 +100,28 @@ impl CatchUpBudget {
         let earned = seconds * per_node as f64 / config.shards as f64;
         self.bytes = BURST_BYTES.min(self.bytes.saturating_add(earned as i64));
         self.bytes > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scans_get_more_than_their_budget_only_while_the_shard_logs_nothing() {
+        let (mut budget, mut done) = (ScanBudget::default(), Activity::default());
+        let mut steps_in_a_period = |number: u32, logged_bytes| {
+            let now = Instant::default() + BUDGET_PERIOD * number;
+            done.logged_bytes += logged_bytes;
+            let mut steps = 0;
+            while steps < 10 * RaftGroupState::SCAN_STEPS_MAX && budget.has_room(now) {
+                budget.spend(RaftGroupState::SCAN_STEPS_MAX / 2);
+                steps += RaftGroupState::SCAN_STEPS_MAX / 2;
+                _ = budget.ask_for_renewal() && budget.renew_if_idle(now, done);
+            }
+            steps / RaftGroupState::SCAN_STEPS_MAX
+        };
+        let periods = [(1, 0), (2, 500), (3, 500), (4, 0)];
+        assert_eq!(periods.map(|(number, bytes)| steps_in_a_period(number, bytes)), [10, 1, 1, 10]);
     }
 }
