@@ -11,6 +11,8 @@
 //! - A delay that stays level while the node sends less than before is a longer route.
 //! - While most bytes are not bulk, a short queue is more likely of too many packets, which a limit
 //!   would hardly help. The longest tolerance then applies, and the limit grows faster.
+//! - A queue far below a rate that the link has carried is not of bytes, unless it lasts. So no cut
+//!   goes far below that rate at first.
 //! - The limit has a floor, so readers always get something.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -41,7 +43,14 @@ const CUT_SAMPLES: u32 = 3;
 /// The limit is at least this, and this share of the rate that caused the queue.
 const FLOOR_BYTES_PER_SECOND: f64 = 2e6;
 const FLOOR_SHARE: f64 = 0.125;
-/// Up to this share of that rate, the limit grows by [`GROWTH_MAX`] in each sample.
+/// A cut leaves this share of the most that the link has carried, which is enough to drain a queue.
+const PROVEN_SHARE: f64 = 0.75;
+/// That rate is a mean over this many samples, because the sockets take a shorter burst at any rate.
+const PROOF_SAMPLES: usize = 10;
+/// The link may have become slower. So the rate is forgotten when a queue stands while the limit is all
+/// used, or for this many samples.
+const DISPROOF_SAMPLES: u32 = 20;
+/// Up to this share of the rate that caused the queue, the limit grows by [`GROWTH_MAX`] in each sample.
 const SAFE_SHARE: f64 = 0.85;
 const GROWTH_MAX: f64 = 0.25;
 /// Beyond it, it grows by this, and faster with each sample in which it is used and causes no queue.
@@ -75,6 +84,8 @@ pub struct BulkRate {
     limit: Option<f64>,
     /// The rate that was in use when the last queue began.
     ceiling: f64,
+    /// The most that the node has sent for a second which left no queue.
+    proven: f64,
     /// The queue at the last sample, and for how many samples it has been over the tolerance.
     queue: Duration,
     queued_samples: u32,
@@ -127,10 +138,15 @@ impl BulkRate {
         let before = std::mem::replace(&mut self.queue, queue);
         self.queued_samples =
             if queue > tolerance { self.queued_samples.saturating_add(1) } else { 0 };
+        if rise <= tolerance {
+            // The last sample's bytes have yet to show in a round trip.
+            let carried = self.traffic.iter().rev().skip(1).take(PROOF_SAMPLES).map(|it| it.sent);
+            self.proven = self.proven.max(carried.sum::<f64>() / PROOF_SAMPLES as f64);
+        }
         if self.queued_samples == STANDING_SAMPLES {
             self.standing_rise = rise;
         } else if self.queued_samples == ROUTE_SAMPLES && self.is_longer_route(rise) {
-            *self = Self::default();
+            *self = Self { proven: self.proven, ..Self::default() };
             return;
         }
         let is_standing =
@@ -179,14 +195,26 @@ impl BulkRate {
         if self.samples_since_cut < CUT_SAMPLES || used <= FLOOR_BYTES_PER_SECOND {
             return;
         }
+        if self.is_holding() || self.queued_samples >= DISPROOF_SAMPLES {
+            self.proven = 0.0;
+        }
         let rate = self.limit.map_or(used, |limit| limit.min(used));
         if !std::mem::replace(&mut self.has_cut, true) {
             self.ceiling = rate;
         }
         let kept = (0.9 - queue.div_duration_f64(DRAIN_TIME)).max(0.5);
-        self.limit =
-            Some((kept * rate).max(FLOOR_SHARE * self.ceiling).max(FLOOR_BYTES_PER_SECOND));
+        let floor =
+            (FLOOR_SHARE * self.ceiling).max(self.proven_room()).max(FLOOR_BYTES_PER_SECOND);
+        self.limit = Some(floor.max(kept * rate));
         (self.samples_since_cut, self.growth) = (0, GROWTH_MIN);
+    }
+
+    /// The bulk that has been shown to fit beside the other bytes. Nothing is known of the way in.
+    fn proven_room(&self) -> f64 {
+        if self.mean(|it| it.bulk_received) > self.mean(|it| it.bulk_sent) {
+            return 0.0;
+        }
+        PROVEN_SHARE * self.proven - self.mean(|it| it.sent - it.bulk_sent)
     }
 
     fn raise(&mut self, used: f64, is_minor: bool) {
@@ -318,6 +346,25 @@ mod tests {
         link.run(1, 3e6);
         link.packet_queue = 200 * MS;
         assert_eq!(link.run(3, 3e6).0, 3e6);
+    }
+
+    #[test]
+    fn stalls_of_a_link_that_has_carried_far_more_hold_no_reader_back() {
+        let mut link = Link::of(280e6, 15e6);
+        link.run(2, 80e6);
+        for millis in [90, 0, 200, 0, 40, 0, 120] {
+            link.packet_queue = millis * MS;
+            assert_eq!(link.run(1, 20e6).0, 20e6, "with {millis} ms");
+        }
+    }
+
+    #[test]
+    fn a_link_that_slows_to_far_below_what_it_has_carried_still_gets_a_limit() {
+        let mut link = Link::of(280e6, 10e6);
+        link.run(2, 250e6);
+        link.capacity = 70e6;
+        link.run(12, 100e6);
+        assert!(link.run(20, 100e6).1 < 0.05);
     }
 
     #[test]
