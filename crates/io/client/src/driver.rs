@@ -19,7 +19,7 @@ use kore_wire::{Fetch, Page};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::detours::{SearchesDue, Vias};
+use self::detours::{Searches, Vias};
 use crate::ClientBuilder;
 use crate::policy::{ClientTask, Dispatcher, Effect, Input, PrefetchDepth};
 use crate::small_map::SmallMap;
@@ -58,7 +58,7 @@ struct State {
     last_link: LinkId,
     /// The nodes whose links have failed since any node last described the cluster.
     failed: BTreeSet<NodeId>,
-    searches_due: SearchesDue,
+    searches: Searches,
     /// How the client first connected. It is taken out while the seeds are being asked again.
     seeds: Option<(ClientBuilder, Vec<String>)>,
     /// The timer's current deadline, and the channel that tells the timer's task of a new one.
@@ -111,7 +111,7 @@ impl Driver {
             links: SmallMap::default(),
             last_link: LinkId(0),
             failed: BTreeSet::new(),
-            searches_due: SearchesDue::new(),
+            searches: Searches::default(),
             seeds: None,
             timer: (None, timer),
         };

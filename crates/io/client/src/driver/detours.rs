@@ -2,6 +2,7 @@
 //!
 //! No connection waits for the search for such a detour, so a node's death shows as soon as ever. A
 //! change of the way closes the node's connections, so that calls, tails and groups all take the new one.
+//! In an overloaded cluster every client suspects many leaders, so searches are rationed.
 //! See `journal/client-detours.md`.
 
 use std::collections::BTreeMap;
@@ -21,6 +22,9 @@ const SEARCH_AFTER: Duration = Duration::from_millis(500);
 const SEARCH_PAUSE: Duration = Duration::from_secs(1);
 /// A search that is overdue by this much belongs to an earlier outage.
 const SEARCH_LAPSE: Duration = Duration::from_secs(3);
+/// Searches that find no detour may come this often, after a burst of three.
+const VAIN_PERIOD: Duration = Duration::from_secs(10);
+const VAIN_CREDIT: Duration = Duration::from_secs(20);
 const VIAS_PER_SEARCH: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least time in which the direct link may show that it works after all.
@@ -29,8 +33,47 @@ const RETURN_PERIOD: Duration = Duration::from_secs(5);
 
 /// For each node that is reached by a detour, the node that it goes through.
 pub type Vias = watch::Sender<BTreeMap<NodeId, NodeId>>;
-/// When each node's next search may begin. It is `None` during a search.
-pub type SearchesDue = BTreeMap<NodeId, Option<Instant>>;
+
+/// Decides when to search, and for which node. There is one search at a time.
+#[derive(Debug, Default)]
+pub struct Searches {
+    /// When each node's next search may begin.
+    due: BTreeMap<NodeId, Instant>,
+    is_searching: bool,
+    /// Each search that finds no detour puts this off by [`VAIN_PERIOD`].
+    paid_at: Instant,
+}
+
+impl Searches {
+    /// Returns the suspected leader to search for now, if any.
+    fn begin(
+        &mut self,
+        suspects: impl IntoIterator<Item = NodeId>,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let is_due = |node: &NodeId| {
+            let due = self.due.entry(*node).or_insert(now + SEARCH_AFTER);
+            if now > *due + SEARCH_LAPSE {
+                *due = now + SEARCH_AFTER;
+            }
+            now >= *due
+        };
+        let node = suspects.into_iter().filter(is_due).choose(&mut rand::rng())?;
+        if self.is_searching || self.paid_at > now + VAIN_CREDIT {
+            return None;
+        }
+        self.is_searching = true;
+        Some(node)
+    }
+
+    fn end(&mut self, node: NodeId, has_found: bool, now: Instant) {
+        self.is_searching = false;
+        self.due.insert(node, now + SEARCH_PAUSE);
+        if !has_found {
+            self.paid_at = self.paid_at.max(now) + VAIN_PERIOD;
+        }
+    }
+}
 
 impl Driver {
     pub(super) fn via(&self, node: NodeId) -> Option<NodeId> {
@@ -43,21 +86,15 @@ impl Driver {
         async move { _ = vias.wait_for(|it| it.get(&node).copied() != before).await }
     }
 
-    /// Begins the searches that are due. Each round of refreshes calls it.
+    /// Begins a search if one is due. Each round of refreshes calls it.
     pub(super) fn seek_detours(&self, state: &mut State, now: Instant) {
         // A node's own client has detours that need no login.
         if self.credentials.detour.is_some() {
             return;
         }
-        for node in state.dispatcher.router().suspected_leaders() {
-            match state.searches_due.entry(node).or_insert(Some(now + SEARCH_AFTER)) {
-                Some(due) if now > *due + SEARCH_LAPSE => *due = now + SEARCH_AFTER,
-                due if due.is_some_and(|it| now >= it) => {
-                    *due = None;
-                    tokio::spawn(search(self.weak_self.clone(), node));
-                }
-                _ => {}
-            }
+        let suspects = state.dispatcher.router().suspected_leaders();
+        if let Some(node) = state.searches.begin(suspects, now) {
+            tokio::spawn(search(self.weak_self.clone(), node));
         }
     }
 
@@ -106,8 +143,10 @@ async fn search(driver: Weak<Driver>, node: NodeId) -> Option<()> {
     }
     let driver = driver.upgrade()?;
     let mut state = driver.state.lock();
-    state.searches_due.insert(node, Some(driver.now() + SEARCH_PAUSE));
-    if state.dispatcher.router().is_suspect(node) {
+    let is_suspect = state.dispatcher.router().is_suspect(node);
+    let has_found = is_suspect && via.is_some() && driver.via(node).is_none();
+    state.searches.end(node, has_found, driver.now());
+    if is_suspect {
         driver.change_way(&mut state, node, via);
     }
     Some(())
@@ -139,4 +178,31 @@ async fn probe(
     };
     let target = ConnectTarget::member(&map, node, credentials).through(&map, via);
     GrpcClient::ask(target, limit, |it| it.describe(map.version)).await.ok().map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Counts the searches of a minute in which forty leaders are suspected, and each search takes 0.3 s.
+    fn searches(has_found: bool) -> usize {
+        let (mut searches, mut running, mut count) = (Searches::default(), None, 0);
+        for round in 0..600 {
+            let now = Instant(0) + round * Duration::from_millis(100);
+            if let Some((node, _)) = running.take_if(|(_, ends)| *ends == round) {
+                searches.end(node, has_found, now);
+            }
+            if let Some(node) = searches.begin((1..=40).map(NodeId), now) {
+                assert_eq!(running.replace((node, round + 3)), None);
+                count += 1;
+            }
+        }
+        count
+    }
+
+    #[test]
+    fn searches_come_one_at_a_time_and_seldom_while_they_find_nothing() {
+        assert!((6..=9).contains(&searches(false)));
+        assert!(searches(true) > 100);
+    }
 }
