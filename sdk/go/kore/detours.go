@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"math"
 	mathrand "math/rand/v2"
 	"net"
 	"slices"
@@ -24,7 +23,11 @@ const (
 	searchAfter = 500 * time.Millisecond
 	searchPause = time.Second
 	// A search that is overdue by searchLapse belongs to an earlier outage.
-	searchLapse   = 3 * time.Second
+	searchLapse = 3 * time.Second
+	// Searches that find no detour may come once in vainPeriod, after a burst of three. In an overloaded
+	// cluster every client suspects many leaders.
+	vainPeriod    = 10 * time.Second
+	vainCredit    = 20 * time.Second
 	viasPerSearch = 3
 	probeTimeout  = 3 * time.Second
 	// directTimeoutMin is the least time in which the direct link may show that it works after all.
@@ -106,15 +109,19 @@ func (r *router) probe(ctx context.Context, via, id uint32, limit time.Duration)
 	return r.exchange(ctx, via, id, request, limit)
 }
 
-// seekDetours begins the searches that are due. Each round of refreshes calls it.
+// seekDetours begins a search if one is due, and none is running. Each round of refreshes calls it.
 func (r *router) seekDetours(now time.Duration) {
 	for _, route := range r.routes {
 		switch n := r.nodes[route.leader]; {
 		case n == nil || !n.isSuspect.Load():
 		case now-n.searchDue > searchLapse:
 			n.searchDue = now + searchAfter
-		case now >= n.searchDue:
-			n.searchDue = math.MaxInt64
+		case now < n.searchDue:
+		case r.isSearching || r.searchesPaidAt > now+vainCredit:
+			// So no leader always takes the next turn.
+			n.searchDue = now + mathrand.N(searchAfter)
+		default:
+			r.isSearching = true
 			go r.search(n, r.chooseVias())
 		}
 	}
@@ -142,7 +149,10 @@ func (r *router) search(n *node, vias []uint32) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n.searchDue = monotonic() + searchPause
+	r.isSearching, n.searchDue = false, monotonic()+searchPause
+	if via == 0 || n.way.via != 0 || !n.isSuspect.Load() {
+		r.searchesPaidAt = max(r.searchesPaidAt, monotonic()) + vainPeriod
+	}
 	if n.isSuspect.Load() {
 		r.changeWay(n, via)
 	}

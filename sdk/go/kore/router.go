@@ -38,6 +38,9 @@ type router struct {
 	// lastFailure is why a node last could not be reached. It only explains errors.
 	lastFailure   error
 	isAskingSeeds bool
+	isSearching   bool
+	// Each search that finds no detour puts searchesPaidAt off by vainPeriod.
+	searchesPaidAt time.Duration
 }
 
 type route struct {

@@ -21,6 +21,12 @@ const SEARCH_AFTER = 500;
 const SEARCH_PAUSE = 1000;
 /** A search that is overdue by this much belongs to an earlier outage. */
 const SEARCH_LAPSE = 3000;
+/**
+ * Searches that find no detour may come this often, after a burst of three. In an overloaded cluster every
+ * client suspects many leaders.
+ */
+const VAIN_PERIOD = 10_000;
+const VAIN_CREDIT = 20_000;
 const VIAS_PER_SEARCH = 3;
 const PROBE_TIMEOUT = 3000;
 /** The least time in which the direct link may show that it works after all. */
@@ -50,6 +56,8 @@ async function abortable<T>(parent: AbortSignal, task: (signal: AbortSignal, abo
 export class Detours {
   readonly #ways = new Map<number, Way>();
   readonly #searchesDue = new Map<number, number>();
+  #isSearching = false;
+  #paidAt = -Infinity;
 
   constructor(private readonly router: Router) {}
 
@@ -68,13 +76,16 @@ export class Detours {
     });
   }
 
-  /** Begins a search if one is due. Each round of refreshes calls it for the suspected leaders. */
+  /** Begins a search if one is due and none is running. Each round calls it for the suspected leaders. */
   seek(leader: Node, now: number): void {
     const due = this.#searchesDue.get(leader.id) ?? -Infinity;
     if (now - due > SEARCH_LAPSE) {
       this.#searchesDue.set(leader.id, now + SEARCH_AFTER);
+    } else if (now >= due && (this.#isSearching || this.#paidAt > now + VAIN_CREDIT)) {
+      // So no leader always takes the next turn.
+      this.#searchesDue.set(leader.id, now + randomInt(SEARCH_AFTER));
     } else if (now >= due) {
-      this.#searchesDue.set(leader.id, Infinity);
+      this.#isSearching = true;
       void this.#search(leader);
     }
   }
@@ -126,7 +137,11 @@ export class Detours {
     if (via && node.suspectedAt !== undefined) {
       via = await this.#probe(0, node.id, Math.max(DIRECT_TIMEOUT_MIN, 2 * (monotonic() - began))).catch(() => via);
     }
+    this.#isSearching = false;
     this.#searchesDue.set(node.id, monotonic() + SEARCH_PAUSE);
+    if (!via || this.#wayTo(node.id).via || node.suspectedAt === undefined) {
+      this.#paidAt = Math.max(this.#paidAt, monotonic()) + VAIN_PERIOD;
+    }
     if (node.suspectedAt !== undefined) this.#changeWay(node.id, via);
   }
 

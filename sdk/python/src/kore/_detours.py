@@ -32,6 +32,10 @@ _SEARCH_AFTER = 0.5
 _SEARCH_PAUSE = 1.0
 # A search that is overdue by this much belongs to an earlier outage.
 _SEARCH_LAPSE = 3.0
+# Searches that find no detour may come this often, after a burst of three. In an overloaded cluster every
+# client suspects many leaders.
+_VAIN_PERIOD = 10.0
+_VAIN_CREDIT = 20.0
 _VIAS_PER_SEARCH = 3
 _PROBE_TIMEOUT = 3.0
 # The least time in which the direct link may show that it works after all.
@@ -52,6 +56,8 @@ class Detours:
         self._router = router
         self._ways: dict[int, _Way] = {}
         self._searches_due: dict[int, float] = {}
+        self._is_searching = False
+        self._paid_at = -math.inf
 
     async def dial(self, id: int) -> Connection:
         """The dial fails, or the connection closes, when the way to the node changes."""
@@ -69,12 +75,15 @@ class Detours:
         return connection
 
     def seek(self, leader: Node, now: float) -> None:
-        """Begins a search if one is due. Each round of refreshes calls it for the suspected leaders."""
+        """Begins a search if one is due and none is running. Each round calls it for the suspected leaders."""
         due = self._searches_due.get(leader.id, -math.inf)
         if now - due > _SEARCH_LAPSE:
             self._searches_due[leader.id] = now + _SEARCH_AFTER
+        elif now >= due and (self._is_searching or self._paid_at > now + _VAIN_CREDIT):
+            # So no leader always takes the next turn.
+            self._searches_due[leader.id] = now + random.uniform(0, _SEARCH_AFTER)
         elif now >= due:
-            self._searches_due[leader.id] = math.inf
+            self._is_searching = True
             self._router.spawn(self._search(leader))
 
     async def _dial_by(self, via: int, id: int) -> Connection:
@@ -107,7 +116,9 @@ class Detours:
                 via = await first_success(vias, lambda it: self._probe(it, node.id))
             if via and node.suspected_at is not None:
                 via = await self._probe(0, node.id, max(_DIRECT_TIMEOUT_MIN, 2 * (monotonic() - began)))
-        self._searches_due[node.id] = monotonic() + _SEARCH_PAUSE
+        self._is_searching, self._searches_due[node.id] = False, monotonic() + _SEARCH_PAUSE
+        if not via or self._ways.setdefault(node.id, _Way()).via or node.suspected_at is None:
+            self._paid_at = max(self._paid_at, monotonic()) + _VAIN_PERIOD
         if node.suspected_at is not None:
             self._change_way(node.id, via)
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Reaches a leader through another node, which copies the bytes, while the direct link is broken.
@@ -34,6 +35,13 @@ final class Detours {
   /** A search that is overdue by this much belongs to an earlier outage. */
   private static final long SEARCH_LAPSE = 3000 * Time.MS;
 
+  /**
+   * Searches that find no detour may come this often, after a burst of three. In an overloaded
+   * cluster every client suspects many leaders.
+   */
+  private static final long VAIN_PERIOD = 10_000 * Time.MS;
+
+  private static final long VAIN_CREDIT = 20_000 * Time.MS;
   private static final int VIAS_PER_SEARCH = 3;
   private static final long PROBE_TIMEOUT = 3000 * Time.MS;
 
@@ -56,6 +64,8 @@ final class Detours {
   private final Router router;
   private final Map<Integer, Way> ways = new HashMap<>();
   private final Map<Integer, Long> searchesDue = new HashMap<>();
+  private boolean isSearching;
+  private long paidAt;
 
   Detours(Router router) {
     this.router = router;
@@ -71,13 +81,16 @@ final class Detours {
     openBy(connection, way.via, node);
   }
 
-  /** Begins a search if one is due. Each round of refreshes calls it for the suspected leaders. */
+  /** Begins a search if one is due and none runs. Each round calls it for the suspected leaders. */
   void seek(Node leader, long now) {
     long due = searchesDue.getOrDefault(leader.id, 0L);
     if (now - due > SEARCH_LAPSE) {
       searchesDue.put(leader.id, now + SEARCH_AFTER);
+    } else if (now >= due && (isSearching || paidAt > now + VAIN_CREDIT)) {
+      // So no leader always takes the next turn.
+      searchesDue.put(leader.id, now + ThreadLocalRandom.current().nextLong(SEARCH_AFTER));
     } else if (now >= due) {
-      searchesDue.put(leader.id, Long.MAX_VALUE);
+      isSearching = true;
       Threads.start("detour", () -> search(leader));
     }
   }
@@ -143,7 +156,11 @@ final class Detours {
       // The way is the last by which the node has answered, if any.
     }
     synchronized (router) {
+      isSearching = false;
       searchesDue.put(node.id, Time.now() + SEARCH_PAUSE);
+      if (via == 0 || wayTo(node.id).via != 0 || !node.isSuspect) {
+        paidAt = Math.max(paidAt, Time.now()) + VAIN_PERIOD;
+      }
       if (node.isSuspect) {
         changeWay(node.id, via);
       }
