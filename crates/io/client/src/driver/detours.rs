@@ -17,8 +17,8 @@ use tokio::time::sleep;
 use super::{Driver, State};
 use crate::transport::{ConnectTarget, GrpcClient, LinkReport, first_success};
 
-/// How long a leader is suspected before a search. An election takes less.
-const SEARCH_AFTER: Duration = Duration::from_millis(500);
+/// How long a leader is suspected, and sends nothing, before a search. An election takes less.
+const SEARCH_AFTER: Duration = Duration::from_secs(1);
 const SEARCH_PAUSE: Duration = Duration::from_secs(1);
 /// A search that is overdue by this much belongs to an earlier outage.
 const SEARCH_LAPSE: Duration = Duration::from_secs(3);
@@ -45,20 +45,20 @@ pub struct Searches {
 }
 
 impl Searches {
-    /// Returns the suspected leader to search for now, if any.
+    /// Takes the suspected leaders, with when each was last heard. Returns the one to search for now.
     fn begin(
         &mut self,
-        suspects: impl IntoIterator<Item = NodeId>,
+        suspects: impl Iterator<Item = (NodeId, Instant)>,
         now: Instant,
     ) -> Option<NodeId> {
-        let is_due = |node: &NodeId| {
-            let due = self.due.entry(*node).or_insert(now + SEARCH_AFTER);
-            if now > *due + SEARCH_LAPSE {
+        let is_due = |&(node, heard): &(NodeId, Instant)| {
+            let due = self.due.entry(node).or_insert(now + SEARCH_AFTER);
+            if now > *due + SEARCH_LAPSE || heard + SEARCH_AFTER > *due {
                 *due = now + SEARCH_AFTER;
             }
             now >= *due
         };
-        let node = suspects.into_iter().filter(is_due).choose(&mut rand::rng())?;
+        let (node, _) = suspects.filter(is_due).choose(&mut rand::rng())?;
         if self.is_searching || self.paid_at > now + VAIN_CREDIT {
             return None;
         }
@@ -92,7 +92,8 @@ impl Driver {
         if self.credentials.detour.is_some() {
             return;
         }
-        let suspects = state.dispatcher.router().suspected_leaders();
+        let router = state.dispatcher.router();
+        let suspects = router.suspected_leaders().into_iter().map(|it| (it, router.last_heard(it)));
         if let Some(node) = state.searches.begin(suspects, now) {
             tokio::spawn(search(self.weak_self.clone(), node));
         }
@@ -192,7 +193,7 @@ mod tests {
             if let Some((node, _)) = running.take_if(|(_, ends)| *ends == round) {
                 searches.end(node, has_found, now);
             }
-            if let Some(node) = searches.begin((1..=40).map(NodeId), now) {
+            if let Some(node) = searches.begin((1..=40).map(|it| (NodeId(it), Instant(0))), now) {
                 assert_eq!(running.replace((node, round + 3)), None);
                 count += 1;
             }
@@ -204,5 +205,15 @@ mod tests {
     fn searches_come_one_at_a_time_and_seldom_while_they_find_nothing() {
         assert!((6..=9).contains(&searches(false)));
         assert!(searches(true) > 100);
+    }
+
+    #[test]
+    fn a_leader_that_answers_now_and_then_gets_no_search() {
+        let mut searches = Searches::default();
+        let at = |round| Instant(0) + round * Duration::from_millis(100);
+        for round in (0..600).filter(|it| it % 10 >= 4) {
+            let suspect = (NodeId(1), at(round / 10 * 10));
+            assert_eq!(searches.begin([suspect].into_iter(), at(round)), None);
+        }
     }
 }
