@@ -19,8 +19,8 @@ const (
 	claimOpening  = "\x05"
 	nonceBytes    = 16
 
-	// searchAfter is how long a leader is suspected before a search. An election takes less.
-	searchAfter = 500 * time.Millisecond
+	// searchAfter is how long a leader is suspected, and sends nothing, before a search. An election takes less.
+	searchAfter = time.Second
 	searchPause = time.Second
 	// A search that is overdue by searchLapse belongs to an earlier outage.
 	searchLapse = 3 * time.Second
@@ -114,7 +114,7 @@ func (r *router) seekDetours(now time.Duration) {
 	for _, route := range r.routes {
 		switch n := r.nodes[route.leader]; {
 		case n == nil || !n.isSuspect.Load():
-		case now-n.searchDue > searchLapse:
+		case n.searchDue == 0 || now-n.searchDue > searchLapse:
 			n.searchDue = now + searchAfter
 		case now < n.searchDue:
 		case r.isSearching || r.searchesPaidAt > now+vainCredit:

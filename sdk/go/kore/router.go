@@ -61,7 +61,7 @@ type node struct {
 	refreshingSince time.Duration
 	lastAsked       time.Duration
 	way             *way
-	// searchDue is when a search for a detour may next begin.
+	// searchDue is when a search for a detour may next begin. It is 0 once the node has answered.
 	searchDue time.Duration
 }
 
@@ -240,6 +240,7 @@ func (r *router) heard(n *node) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		n.isSuspect.Store(false)
+		n.searchDue = 0
 		r.broadcast()
 	}
 }

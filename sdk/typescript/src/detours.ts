@@ -16,8 +16,8 @@ const CLAIM_OPENING = Buffer.from("\x05");
 const NONCE_BYTES = 16;
 const REQUEST_TIMEOUT = 10_000;
 
-/** How long a leader is suspected before a search. An election takes less. */
-const SEARCH_AFTER = 500;
+/** How long a leader is suspected, and sends nothing, before a search. An election takes less. */
+const SEARCH_AFTER = 1000;
 const SEARCH_PAUSE = 1000;
 /** A search that is overdue by this much belongs to an earlier outage. */
 const SEARCH_LAPSE = 3000;
@@ -55,7 +55,6 @@ async function abortable<T>(parent: AbortSignal, task: (signal: AbortSignal, abo
 
 export class Detours {
   readonly #ways = new Map<number, Way>();
-  readonly #searchesDue = new Map<number, number>();
   #isSearching = false;
   #paidAt = -Infinity;
 
@@ -78,12 +77,12 @@ export class Detours {
 
   /** Begins a search if one is due and none is running. Each round calls it for the suspected leaders. */
   seek(leader: Node, now: number): void {
-    const due = this.#searchesDue.get(leader.id) ?? -Infinity;
+    const due = leader.searchDue ?? -Infinity;
     if (now - due > SEARCH_LAPSE) {
-      this.#searchesDue.set(leader.id, now + SEARCH_AFTER);
+      leader.searchDue = now + SEARCH_AFTER;
     } else if (now >= due && (this.#isSearching || this.#paidAt > now + VAIN_CREDIT)) {
       // So no leader always takes the next turn.
-      this.#searchesDue.set(leader.id, now + randomInt(SEARCH_AFTER));
+      leader.searchDue = now + randomInt(SEARCH_AFTER);
     } else if (now >= due) {
       this.#isSearching = true;
       void this.#search(leader);
@@ -138,7 +137,7 @@ export class Detours {
       via = await this.#probe(0, node.id, Math.max(DIRECT_TIMEOUT_MIN, 2 * (monotonic() - began))).catch(() => via);
     }
     this.#isSearching = false;
-    this.#searchesDue.set(node.id, monotonic() + SEARCH_PAUSE);
+    node.searchDue = monotonic() + SEARCH_PAUSE;
     if (!via || this.#wayTo(node.id).via || node.suspectedAt === undefined) {
       this.#paidAt = Math.max(this.#paidAt, monotonic()) + VAIN_PERIOD;
     }

@@ -57,7 +57,7 @@ export class Monitor {
       const silentSince = pipeline?.silentSince() ?? node.dialingSince;
       if (pipeline) {
         if (node.suspectedAt !== undefined && pipeline.connection.lastHeard > node.suspectedAt) {
-          node.suspectedAt = undefined;
+          node.suspectedAt = node.searchDue = undefined;
           router.changed.notify();
         }
         this.#reviewCalls(node, pipeline, now);

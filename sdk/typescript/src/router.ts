@@ -24,6 +24,8 @@ export interface Node {
   readonly id: number;
   /** Set from when the node goes silent or its connection fails, until it responds. */
   suspectedAt?: number;
+  /** When a search for a detour may next begin. A response unsets it. */
+  searchDue?: number;
   pipeline?: Pipeline;
   dialingSince?: number;
   refreshingSince?: number;
@@ -209,7 +211,7 @@ export class Router {
   }
 
   #learn(sender: Node, response: pb.CallResponse): void {
-    sender.suspectedAt = undefined;
+    sender.suspectedAt = sender.searchDue = undefined;
     if (response.description) {
       const askedAt = sender.refreshingSince ?? -Infinity;
       sender.refreshingSince = this.#lastFailure = undefined;

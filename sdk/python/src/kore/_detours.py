@@ -27,8 +27,8 @@ _CLAIM_OPENING = b"\x05"
 _NONCE_BYTES = 16
 _REQUEST_TIMEOUT = 10.0
 
-# How long a leader is suspected before a search. An election takes less.
-_SEARCH_AFTER = 0.5
+# How long a leader is suspected, and sends nothing, before a search. An election takes less.
+_SEARCH_AFTER = 1.0
 _SEARCH_PAUSE = 1.0
 # A search that is overdue by this much belongs to an earlier outage.
 _SEARCH_LAPSE = 3.0
@@ -55,7 +55,6 @@ class Detours:
     def __init__(self, router: Router) -> None:
         self._router = router
         self._ways: dict[int, _Way] = {}
-        self._searches_due: dict[int, float] = {}
         self._is_searching = False
         self._paid_at = -math.inf
 
@@ -76,12 +75,12 @@ class Detours:
 
     def seek(self, leader: Node, now: float) -> None:
         """Begins a search if one is due and none is running. Each round calls it for the suspected leaders."""
-        due = self._searches_due.get(leader.id, -math.inf)
+        due = leader.search_due
         if now - due > _SEARCH_LAPSE:
-            self._searches_due[leader.id] = now + _SEARCH_AFTER
+            leader.search_due = now + _SEARCH_AFTER
         elif now >= due and (self._is_searching or self._paid_at > now + _VAIN_CREDIT):
             # So no leader always takes the next turn.
-            self._searches_due[leader.id] = now + random.uniform(0, _SEARCH_AFTER)
+            leader.search_due = now + random.uniform(0, _SEARCH_AFTER)
         elif now >= due:
             self._is_searching = True
             self._router.spawn(self._search(leader))
@@ -116,7 +115,7 @@ class Detours:
                 via = await first_success(vias, lambda it: self._probe(it, node.id))
             if via and node.suspected_at is not None:
                 via = await self._probe(0, node.id, max(_DIRECT_TIMEOUT_MIN, 2 * (monotonic() - began)))
-        self._is_searching, self._searches_due[node.id] = False, monotonic() + _SEARCH_PAUSE
+        self._is_searching, node.search_due = False, monotonic() + _SEARCH_PAUSE
         if not via or self._ways.setdefault(node.id, _Way()).via or node.suspected_at is None:
             self._paid_at = max(self._paid_at, monotonic()) + _VAIN_PERIOD
         if node.suspected_at is not None:

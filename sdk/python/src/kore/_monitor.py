@@ -54,7 +54,7 @@ class Monitor:
             silent_since = node.dialing_since
             if pipeline := node.pipeline:
                 if node.suspected_at is not None and pipeline.connection.last_heard > node.suspected_at:
-                    node.suspected_at = None
+                    node.heard()
                     router.changed.notify()
                 silent_since = pipeline.silent_since()
                 self._review_calls(node, pipeline, now)

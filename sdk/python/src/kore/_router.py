@@ -41,6 +41,11 @@ class Node:
     dialing_since: float | None = None
     refreshing_since: float | None = None
     last_asked: float = 0
+    search_due: float = float("-inf")
+    """When a search for a detour may next begin."""
+
+    def heard(self) -> None:
+        self.suspected_at, self.search_due = None, float("-inf")
 
 
 def group_of(message: Leadership | NotAttempted.NotLeader) -> int:
@@ -227,7 +232,7 @@ class Router:
         self.changed.notify()
 
     def _learn(self, sender: Node, response: CallResponse) -> None:
-        sender.suspected_at = None
+        sender.heard()
         if response.HasField("description"):
             asked_at, sender.refreshing_since, self._last_failure = sender.refreshing_since, None, None
             self._apply_description(response.description, asked_at or 0)

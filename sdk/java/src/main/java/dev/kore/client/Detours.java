@@ -27,8 +27,8 @@ final class Detours {
   private static final int NONCE_BYTES = 16;
   private static final long REQUEST_TIMEOUT = 10_000 * Time.MS;
 
-  /** How long a leader is suspected before a search. An election takes less. */
-  private static final long SEARCH_AFTER = 500 * Time.MS;
+  /** How long a leader is suspected and silent before a search. An election takes less. */
+  private static final long SEARCH_AFTER = 1000 * Time.MS;
 
   private static final long SEARCH_PAUSE = 1000 * Time.MS;
 
@@ -63,7 +63,6 @@ final class Detours {
 
   private final Router router;
   private final Map<Integer, Way> ways = new HashMap<>();
-  private final Map<Integer, Long> searchesDue = new HashMap<>();
   private boolean isSearching;
   private long paidAt;
 
@@ -83,12 +82,12 @@ final class Detours {
 
   /** Begins a search if one is due and none runs. Each round calls it for the suspected leaders. */
   void seek(Node leader, long now) {
-    long due = searchesDue.getOrDefault(leader.id, 0L);
+    long due = leader.searchDue;
     if (now - due > SEARCH_LAPSE) {
-      searchesDue.put(leader.id, now + SEARCH_AFTER);
+      leader.searchDue = now + SEARCH_AFTER;
     } else if (now >= due && (isSearching || paidAt > now + VAIN_CREDIT)) {
       // So no leader always takes the next turn.
-      searchesDue.put(leader.id, now + ThreadLocalRandom.current().nextLong(SEARCH_AFTER));
+      leader.searchDue = now + ThreadLocalRandom.current().nextLong(SEARCH_AFTER);
     } else if (now >= due) {
       isSearching = true;
       Threads.start("detour", () -> search(leader));
@@ -157,7 +156,7 @@ final class Detours {
     }
     synchronized (router) {
       isSearching = false;
-      searchesDue.put(node.id, Time.now() + SEARCH_PAUSE);
+      node.searchDue = Time.now() + SEARCH_PAUSE;
       if (via == 0 || wayTo(node.id).via != 0 || !node.isSuspect) {
         paidAt = Math.max(paidAt, Time.now()) + VAIN_PERIOD;
       }

@@ -10,6 +10,9 @@ final class Node {
   /** Set from when the node goes silent or its connection fails, until it responds. */
   volatile boolean isSuspect;
 
+  /** When a search for a detour may next begin. It is 0 once the node has answered. */
+  long searchDue;
+
   volatile Pipeline pipeline;
 
   /** Set from the start of a dial, so that closing the client can end it. */

@@ -340,6 +340,7 @@ final class Router {
     if (node.isSuspect) {
       synchronized (this) {
         node.isSuspect = false;
+        node.searchDue = 0;
         broadcast();
       }
     }
