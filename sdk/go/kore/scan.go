@@ -21,6 +21,10 @@ type Scan struct {
 	Reverse bool
 	// RoutingKey, if set, selects the keys that have it. They are on one partition, and so in order.
 	RoutingKey string
+	// Where selects the rows whose JSON values meet all of these. The nodes test them.
+	Where []Predicate
+	// Select, if set, replaces each value by a JSON object with only the fields at these JSON Pointers.
+	Select []string
 	// KeysOnly leaves the values out.
 	KeysOnly bool
 	// Live reads each row as it then is, and takes no snapshot. Such a scan may show one write of a
@@ -51,7 +55,12 @@ type TableSize struct {
 // Reverse. If the snapshot is lost, the error's reason is [SnapshotExpired].
 func (c *Client) Scan(ctx context.Context, scan Scan) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		for page, err := range c.scanPages(ctx, scan.message()) {
+		message, err := scan.message()
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		for page, err := range c.scanPages(ctx, message) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
@@ -72,7 +81,10 @@ func (c *Client) ScanPage(ctx context.Context, scan Scan, limit int, cursor stri
 	if limit < 1 || limit > math.MaxInt32 {
 		return nil, "", invalid(Malformed, "a page's limit must be from 1 to 2147483647")
 	}
-	message := scan.message()
+	message, err := scan.message()
+	if err != nil {
+		return nil, "", err
+	}
 	message.Span, message.Limit, message.Continuation = korepb.Scan_SPAN_TABLE, uint32(limit), cursor
 	var entries []Entry
 	for page, err := range c.scanPages(ctx, message) {
@@ -90,9 +102,13 @@ func (c *Client) ScanPage(ctx context.Context, scan Scan, limit int, cursor stri
 }
 
 // Count counts the selected rows as of one instant, unless the scan is Live. For a whole table it reads none.
+// [Client.Totals] counts those of a scan that has a Where.
 func (c *Client) Count(ctx context.Context, scan Scan) (TableSize, error) {
 	var size TableSize
-	message := scan.message()
+	message, err := scan.message()
+	if err != nil {
+		return size, err
+	}
 	message.Detail = korepb.Scan_DETAIL_COUNT
 	for page, err := range c.scanPages(ctx, message) {
 		if err != nil {
@@ -104,7 +120,7 @@ func (c *Client) Count(ctx context.Context, scan Scan) (TableSize, error) {
 	return size, nil
 }
 
-func (s Scan) message() *korepb.Scan {
+func (s Scan) message() (*korepb.Scan, error) {
 	message := &korepb.Scan{
 		Table: s.Table, Prefix: []byte(s.Prefix), FromKey: []byte(s.From), Reverse: s.Reverse, Span: korepb.Scan_SPAN_AUTOMATIC,
 	}
@@ -121,7 +137,16 @@ func (s Scan) message() *korepb.Scan {
 		message.View = &korepb.Scan_NewSnapshot{NewSnapshot: &korepb.Unit{}}
 		message.LeaseMs = uint32(min(max(s.Lease.Milliseconds(), 0), math.MaxUint32))
 	}
-	return message
+	if len(s.Where) == 0 && len(s.Select) == 0 {
+		return message, nil
+	}
+	message.Detail = korepb.Scan_DETAIL_QUERY_ROWS
+	if s.KeysOnly {
+		message.Detail = korepb.Scan_DETAIL_QUERY_KEYS
+	}
+	filter, err := predicateMessages(s.Where)
+	message.Query = &korepb.Query{Filter: filter, Select: s.Select}
+	return message, err
 }
 
 func (s Scan) entry(page *korepb.ScanPage, scanned *korepb.ScannedRow) Entry {

@@ -41,6 +41,13 @@ const (
 	Scan_DETAIL_KEYS Scan_Detail = 1
 	// Only `ScanPage.count` and `ScanPage.stored_bytes`. `limit` is ignored.
 	Scan_DETAIL_COUNT Scan_Detail = 2
+	// A scan with a `query` must have one of the following. A node from before queries refuses them,
+	// and so never returns rows that do not match.
+	Scan_DETAIL_QUERY_ROWS Scan_Detail = 3
+	Scan_DETAIL_QUERY_KEYS Scan_Detail = 4
+	// Only `ScanPage.totals`. With `SPAN_AUTOMATIC` the node asks all partitions, and its pages are
+	// `merged`: go on as with rows, and take the totals from the page that is `done`. It ignores `limit`.
+	Scan_DETAIL_TOTALS Scan_Detail = 5
 )
 
 // Enum value maps for Scan_Detail.
@@ -49,11 +56,17 @@ var (
 		0: "DETAIL_ROWS",
 		1: "DETAIL_KEYS",
 		2: "DETAIL_COUNT",
+		3: "DETAIL_QUERY_ROWS",
+		4: "DETAIL_QUERY_KEYS",
+		5: "DETAIL_TOTALS",
 	}
 	Scan_Detail_value = map[string]int32{
-		"DETAIL_ROWS":  0,
-		"DETAIL_KEYS":  1,
-		"DETAIL_COUNT": 2,
+		"DETAIL_ROWS":       0,
+		"DETAIL_KEYS":       1,
+		"DETAIL_COUNT":      2,
+		"DETAIL_QUERY_ROWS": 3,
+		"DETAIL_QUERY_KEYS": 4,
+		"DETAIL_TOTALS":     5,
 	}
 )
 
@@ -180,6 +193,7 @@ type Scan struct {
 	// The previous page's `continuation`. It takes the place of `cursor` and `snapshot`, so the rest of
 	// the request can stay as it first was.
 	Continuation  string `protobuf:"bytes,16,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	Query         *Query `protobuf:"bytes,17,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +353,13 @@ func (x *Scan) GetContinuation() string {
 	return ""
 }
 
+func (x *Scan) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
 type isScan_View interface {
 	isScan_View()
 }
@@ -366,6 +387,263 @@ func (*Scan_NewPartitionSnapshot) isScan_View() {}
 
 func (*Scan_Snapshot) isScan_View() {}
 
+// What a scan asks of the fields of JSON values. Each path is a JSON Pointer, such as
+// `/card/country`, and the empty one is the whole value. The node checks all of it.
+type Query struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the rows for which all of these hold.
+	Filter []*Predicate `protobuf:"bytes,1,rep,name=filter,proto3" json:"filter,omitempty"`
+	// If there are any, each value is replaced by a JSON object with only these fields.
+	Select []string `protobuf:"bytes,2,rep,name=select,proto3" json:"select,omitempty"`
+	// The fields that `DETAIL_TOTALS` adds up.
+	Sums []string `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty"`
+	// The secondary index that finds the rows. The node derives its range from `filter`. Pages are
+	// `merged`, and in the index's order, or against it with `reverse`.
+	Index         string `protobuf:"bytes,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Query) Reset() {
+	*x = Query{}
+	mi := &file_kore_v1_scan_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Query) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Query) ProtoMessage() {}
+
+func (x *Query) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_scan_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Query.ProtoReflect.Descriptor instead.
+func (*Query) Descriptor() ([]byte, []int) {
+	return file_kore_v1_scan_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Query) GetFilter() []*Predicate {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *Query) GetSelect() []string {
+	if x != nil {
+		return x.Select
+	}
+	return nil
+}
+
+func (x *Query) GetSums() []string {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *Query) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+// Compares a field with a literal.
+type Predicate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// One of `=`, `!=`, `<`, `<=`, `>` and `>=`.
+	Comparison string `protobuf:"bytes,2,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	// The JSON text of a string, a number, `true`, `false` or `null`. A string has its quotes.
+	Value         string `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predicate) Reset() {
+	*x = Predicate{}
+	mi := &file_kore_v1_scan_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predicate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predicate) ProtoMessage() {}
+
+func (x *Predicate) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_scan_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predicate.ProtoReflect.Descriptor instead.
+func (*Predicate) Descriptor() ([]byte, []int) {
+	return file_kore_v1_scan_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Predicate) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Predicate) GetComparison() string {
+	if x != nil {
+		return x.Comparison
+	}
+	return ""
+}
+
+func (x *Predicate) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+// How many rows match a query, and their sums.
+type Totals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The other rows for which no condition failed: the value is not JSON, or lacks a field, or has one
+	// that cannot be compared.
+	LeftOut uint64 `protobuf:"varint,2,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// In the order of `Query.sums`.
+	Sums          []*Sum `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Totals) Reset() {
+	*x = Totals{}
+	mi := &file_kore_v1_scan_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Totals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Totals) ProtoMessage() {}
+
+func (x *Totals) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_scan_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Totals.ProtoReflect.Descriptor instead.
+func (*Totals) Descriptor() ([]byte, []int) {
+	return file_kore_v1_scan_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Totals) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Totals) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *Totals) GetSums() []*Sum {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+// The exact sum of one field.
+type Sum struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Decimal text such as `-12` or `0.3`, with no exponent. It may be beyond 64 bits.
+	Total string `protobuf:"bytes,1,opt,name=total,proto3" json:"total,omitempty"`
+	// The matching rows that have no number there, or one with over 24 digits on a side of the point.
+	LeftOut       uint64 `protobuf:"varint,2,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sum) Reset() {
+	*x = Sum{}
+	mi := &file_kore_v1_scan_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sum) ProtoMessage() {}
+
+func (x *Sum) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_scan_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sum.ProtoReflect.Descriptor instead.
+func (*Sum) Descriptor() ([]byte, []int) {
+	return file_kore_v1_scan_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sum) GetTotal() string {
+	if x != nil {
+		return x.Total
+	}
+	return ""
+}
+
+func (x *Sum) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
+}
+
 // One page of a scan.
 type ScanPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -389,14 +667,19 @@ type ScanPage struct {
 	// `stored_bytes` is 0.
 	Merged bool `protobuf:"varint,8,opt,name=merged,proto3" json:"merged,omitempty"`
 	// `cursor` and `snapshot` as text that is safe in a URL. It is empty if the page is `done`.
-	Continuation  string `protobuf:"bytes,9,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	Continuation string `protobuf:"bytes,9,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	// For `DETAIL_TOTALS`. The last `merged` page has those of the whole scan, and the earlier ones have
+	// none. A page that is not `merged` has those of its own rows.
+	Totals *Totals `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
+	// Discard the totals of this Raft group's earlier pages. It is never set on a `merged` page.
+	Restarted     bool `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_kore_v1_scan_proto_msgTypes[1]
+	mi := &file_kore_v1_scan_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +691,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_scan_proto_msgTypes[1]
+	mi := &file_kore_v1_scan_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +704,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_kore_v1_scan_proto_rawDescGZIP(), []int{1}
+	return file_kore_v1_scan_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanPage) GetRows() []*ScannedRow {
@@ -487,13 +770,27 @@ func (x *ScanPage) GetContinuation() string {
 	return ""
 }
 
+func (x *ScanPage) GetTotals() *Totals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *ScanPage) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
+}
+
 // A row with its key.
 type ScannedRow struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Key        []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	RoutingKey []byte                 `protobuf:"bytes,2,opt,name=routing_key,json=routingKey,proto3,oneof" json:"routing_key,omitempty"`
 	Row        *Row                   `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
-	// The size of the value, even if the value is left out.
+	// The size of the value, or of its selected fields, even if the value is left out.
 	ValueBytes    uint32 `protobuf:"varint,4,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -501,7 +798,7 @@ type ScannedRow struct {
 
 func (x *ScannedRow) Reset() {
 	*x = ScannedRow{}
-	mi := &file_kore_v1_scan_proto_msgTypes[2]
+	mi := &file_kore_v1_scan_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +810,7 @@ func (x *ScannedRow) String() string {
 func (*ScannedRow) ProtoMessage() {}
 
 func (x *ScannedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_scan_proto_msgTypes[2]
+	mi := &file_kore_v1_scan_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +823,7 @@ func (x *ScannedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedRow.ProtoReflect.Descriptor instead.
 func (*ScannedRow) Descriptor() ([]byte, []int) {
-	return file_kore_v1_scan_proto_rawDescGZIP(), []int{2}
+	return file_kore_v1_scan_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScannedRow) GetKey() []byte {
@@ -561,7 +858,7 @@ var File_kore_v1_scan_proto protoreflect.FileDescriptor
 
 const file_kore_v1_scan_proto_rawDesc = "" +
 	"\n" +
-	"\x12kore/v1/scan.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/outcome.proto\"\xdb\x05\n" +
+	"\x12kore/v1/scan.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/outcome.proto\"\xc2\x06\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
@@ -580,11 +877,15 @@ const file_kore_v1_scan_proto_rawDesc = "" +
 	"\x06to_key\x18\r \x01(\fH\x02R\x05toKey\x88\x01\x01\x12\x18\n" +
 	"\areverse\x18\x0e \x01(\bR\areverse\x12&\n" +
 	"\x04span\x18\x0f \x01(\x0e2\x12.kore.v1.Scan.SpanR\x04span\x12\"\n" +
-	"\fcontinuation\x18\x10 \x01(\tR\fcontinuation\"<\n" +
+	"\fcontinuation\x18\x10 \x01(\tR\fcontinuation\x12$\n" +
+	"\x05query\x18\x11 \x01(\v2\x0e.kore.v1.QueryR\x05query\"}\n" +
 	"\x06Detail\x12\x0f\n" +
 	"\vDETAIL_ROWS\x10\x00\x12\x0f\n" +
 	"\vDETAIL_KEYS\x10\x01\x12\x10\n" +
-	"\fDETAIL_COUNT\x10\x02\"S\n" +
+	"\fDETAIL_COUNT\x10\x02\x12\x15\n" +
+	"\x11DETAIL_QUERY_ROWS\x10\x03\x12\x15\n" +
+	"\x11DETAIL_QUERY_KEYS\x10\x04\x12\x11\n" +
+	"\rDETAIL_TOTALS\x10\x05\"S\n" +
 	"\x04Span\x12\x12\n" +
 	"\x0eSPAN_PARTITION\x10\x00\x12\x12\n" +
 	"\x0eSPAN_AUTOMATIC\x10\x01\x12\x0e\n" +
@@ -593,7 +894,25 @@ const file_kore_v1_scan_proto_rawDesc = "" +
 	"\x0fSPAN_RAFT_GROUP\x10\x03B\x06\n" +
 	"\x04viewB\x0e\n" +
 	"\f_routing_keyB\t\n" +
-	"\a_to_key\"\xae\x02\n" +
+	"\a_to_key\"u\n" +
+	"\x05Query\x12*\n" +
+	"\x06filter\x18\x01 \x03(\v2\x12.kore.v1.PredicateR\x06filter\x12\x16\n" +
+	"\x06select\x18\x02 \x03(\tR\x06select\x12\x12\n" +
+	"\x04sums\x18\x03 \x03(\tR\x04sums\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\tR\x05index\"U\n" +
+	"\tPredicate\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1e\n" +
+	"\n" +
+	"comparison\x18\x02 \x01(\tR\n" +
+	"comparison\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\"Y\n" +
+	"\x06Totals\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x19\n" +
+	"\bleft_out\x18\x02 \x01(\x04R\aleftOut\x12 \n" +
+	"\x04sums\x18\x03 \x03(\v2\f.kore.v1.SumR\x04sums\"6\n" +
+	"\x03Sum\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\tR\x05total\x12\x19\n" +
+	"\bleft_out\x18\x02 \x01(\x04R\aleftOut\"\xf5\x02\n" +
 	"\bScanPage\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.kore.v1.ScannedRowR\x04rows\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12!\n" +
@@ -603,7 +922,10 @@ const file_kore_v1_scan_proto_rawDesc = "" +
 	"\x11expiries_in_doubt\x18\x06 \x01(\bR\x0fexpiriesInDoubt\x12\x1f\n" +
 	"\bsnapshot\x18\a \x01(\x06H\x00R\bsnapshot\x88\x01\x01\x12\x16\n" +
 	"\x06merged\x18\b \x01(\bR\x06merged\x12\"\n" +
-	"\fcontinuation\x18\t \x01(\tR\fcontinuationB\v\n" +
+	"\fcontinuation\x18\t \x01(\tR\fcontinuation\x12'\n" +
+	"\x06totals\x18\n" +
+	" \x01(\v2\x0f.kore.v1.TotalsR\x06totals\x12\x1c\n" +
+	"\trestarted\x18\v \x01(\bR\trestartedB\v\n" +
 	"\t_snapshot\"\x95\x01\n" +
 	"\n" +
 	"ScannedRow\x12\x10\n" +
@@ -629,28 +951,36 @@ func file_kore_v1_scan_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_scan_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kore_v1_scan_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_kore_v1_scan_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_kore_v1_scan_proto_goTypes = []any{
 	(Scan_Detail)(0),   // 0: kore.v1.Scan.Detail
 	(Scan_Span)(0),     // 1: kore.v1.Scan.Span
 	(*Scan)(nil),       // 2: kore.v1.Scan
-	(*ScanPage)(nil),   // 3: kore.v1.ScanPage
-	(*ScannedRow)(nil), // 4: kore.v1.ScannedRow
-	(*Unit)(nil),       // 5: kore.v1.Unit
-	(*Row)(nil),        // 6: kore.v1.Row
+	(*Query)(nil),      // 3: kore.v1.Query
+	(*Predicate)(nil),  // 4: kore.v1.Predicate
+	(*Totals)(nil),     // 5: kore.v1.Totals
+	(*Sum)(nil),        // 6: kore.v1.Sum
+	(*ScanPage)(nil),   // 7: kore.v1.ScanPage
+	(*ScannedRow)(nil), // 8: kore.v1.ScannedRow
+	(*Unit)(nil),       // 9: kore.v1.Unit
+	(*Row)(nil),        // 10: kore.v1.Row
 }
 var file_kore_v1_scan_proto_depIdxs = []int32{
-	0, // 0: kore.v1.Scan.detail:type_name -> kore.v1.Scan.Detail
-	5, // 1: kore.v1.Scan.new_snapshot:type_name -> kore.v1.Unit
-	5, // 2: kore.v1.Scan.new_partition_snapshot:type_name -> kore.v1.Unit
-	1, // 3: kore.v1.Scan.span:type_name -> kore.v1.Scan.Span
-	4, // 4: kore.v1.ScanPage.rows:type_name -> kore.v1.ScannedRow
-	6, // 5: kore.v1.ScannedRow.row:type_name -> kore.v1.Row
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: kore.v1.Scan.detail:type_name -> kore.v1.Scan.Detail
+	9,  // 1: kore.v1.Scan.new_snapshot:type_name -> kore.v1.Unit
+	9,  // 2: kore.v1.Scan.new_partition_snapshot:type_name -> kore.v1.Unit
+	1,  // 3: kore.v1.Scan.span:type_name -> kore.v1.Scan.Span
+	3,  // 4: kore.v1.Scan.query:type_name -> kore.v1.Query
+	4,  // 5: kore.v1.Query.filter:type_name -> kore.v1.Predicate
+	6,  // 6: kore.v1.Totals.sums:type_name -> kore.v1.Sum
+	8,  // 7: kore.v1.ScanPage.rows:type_name -> kore.v1.ScannedRow
+	5,  // 8: kore.v1.ScanPage.totals:type_name -> kore.v1.Totals
+	10, // 9: kore.v1.ScannedRow.row:type_name -> kore.v1.Row
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_scan_proto_init() }
@@ -665,15 +995,15 @@ func file_kore_v1_scan_proto_init() {
 		(*Scan_NewPartitionSnapshot)(nil),
 		(*Scan_Snapshot)(nil),
 	}
-	file_kore_v1_scan_proto_msgTypes[1].OneofWrappers = []any{}
-	file_kore_v1_scan_proto_msgTypes[2].OneofWrappers = []any{}
+	file_kore_v1_scan_proto_msgTypes[5].OneofWrappers = []any{}
+	file_kore_v1_scan_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_scan_proto_rawDesc), len(file_kore_v1_scan_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   3,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,8 +107,11 @@ class Driver:
             case "cancel":
                 return receipt_json(await result(client.cancel(id_from(it["id"]))))
             case "scan":
-                entries = await result(client.scan(it["table"], it["prefix"]))
+                entries = await result(client.scan(it["table"], it["prefix"], where=it["where"], select=it["select"]))
                 return {"rows": [{"key": text(key.name), "value": text(row.value)} for key, row, _ in entries]}
+            case "totals":
+                rows, left_out, sums = await result(client.totals(it["table"], where=it["where"], sums=it["sums"]))
+                return {"rows": rows, "left_out": left_out, "sums": [[str(total), left] for total, left in sums]}
             case "create_ordered_table":
                 await result(client.create_table(it["table"], ordered=True))
             case "page_back":

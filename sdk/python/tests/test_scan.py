@@ -1,4 +1,4 @@
-from kore._client import entries_of
+from kore._scan import entries_of
 from kore.v1.scan_pb2 import ScanPage
 
 

@@ -69,9 +69,13 @@ async function handle(client: Client, it: Json): Promise<Json> {
       return receiptJson(await client.cancel(idFrom(it.id)));
     case "scan": {
       const rows = [];
-      for await (const { key, row } of client.scan(it.table, { prefix: it.prefix }))
+      for await (const { key, row } of client.scan(it.table, it))
         rows.push({ key: key.name.toString(), value: row.value.toString() });
       return { rows };
+    }
+    case "totals": {
+      const { rows, leftOut, sums } = await client.totals(it.table, it);
+      return { rows, left_out: leftOut, sums: sums.map((sum) => [sum.total, sum.leftOut]) };
     }
     case "create_ordered_table":
       await client.createTable(it.table, { ordered: true });

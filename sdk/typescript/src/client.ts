@@ -14,9 +14,10 @@ import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
 import * as pb from "./messages.js";
 import { Monitor } from "./monitor.js";
 import { type Handler, Processor } from "./processor.js";
+import { type Totals, totalsOf } from "./query.js";
 import { type CommitOptions, Requests } from "./requests.js";
 import { Router } from "./router.js";
-import { entriesOf, type Page, type RowOptions, type ScanOptions, scanMessage, scanPages } from "./scan.js";
+import { entriesOf, type FilterOptions, type Page, type RowOptions, type ScanOptions, scanMessage, scanPages } from "./scan.js";
 import { describeAny } from "./seeds.js";
 import { resolveEnds, Tail } from "./tail.js";
 import { type Decide, update } from "./update.js";
@@ -187,6 +188,15 @@ export class Client {
       size.storedBytes += Number(page.storedBytes);
     }
     return size;
+  }
+
+  /** Counts the rows that `scan` would yield, and adds up the fields at the JSON Pointers in `sums`, on the nodes. */
+  async totals(table: string, options: FilterOptions & { sums?: readonly string[] } = {}): Promise<Totals> {
+    const scan = { ...scanMessage(table, options), detail: pb.Scan_Detail.DETAIL_TOTALS };
+    scan.query = pb.Query.create({ ...scan.query, sums: [...(options.sums ?? [])] });
+    let last: pb.Totals | undefined;
+    for await (const page of scanPages(this.#requests, scan)) last = page.totals;
+    return totalsOf(expected(last));
   }
 
   /**

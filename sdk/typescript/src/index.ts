@@ -15,8 +15,9 @@ export {
   UnknownOutcomeError,
 } from "./errors.js";
 export { DeadLetter, type HandledRecord, type Handler } from "./processor.js";
+export type { Predicate, Sum, Totals } from "./query.js";
 export type { CommitOptions } from "./requests.js";
-export type { Page, RowOptions, ScanOptions } from "./scan.js";
+export type { FilterOptions, Page, RowOptions, ScanOptions } from "./scan.js";
 export type { PollOptions, Tail } from "./tail.js";
 export {
   type Change,

@@ -13,5 +13,5 @@ export {
 export { EventRetry, GroupRequest, GroupResponse } from "./generated/kore/v1/group.js";
 export { CallOptions } from "./generated/kore/v1/options.js";
 export { AbortReason, NotAttempted, Row, UnknownOutcome } from "./generated/kore/v1/outcome.js";
-export { Scan, Scan_Detail, Scan_Span, ScanPage } from "./generated/kore/v1/scan.js";
+export { Predicate, Query, Scan, Scan_Detail, Scan_Span, ScanPage, Sum, Totals } from "./generated/kore/v1/scan.js";
 export { type DeepPartial, Page, PartitionStop, Push, ReadPosition, TailRequest } from "./generated/kore/v1/stream.js";

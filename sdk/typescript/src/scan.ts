@@ -4,6 +4,7 @@ import { rowOf } from "./codec.js";
 import { checkRange } from "./config.js";
 import { expected } from "./errors.js";
 import * as pb from "./messages.js";
+import { type Predicate, predicateMessages } from "./query.js";
 import type { Requests } from "./requests.js";
 import { copyBytes, copyOptionalBytes, type Data, type Entry, Key } from "./values.js";
 
@@ -26,7 +27,14 @@ export interface ScanOptions {
   leaseMs?: number;
 }
 
-export interface RowOptions extends ScanOptions {
+export interface FilterOptions extends ScanOptions {
+  /** Only the rows whose JSON values meet all of these. The nodes test them. */
+  where?: readonly Predicate[];
+}
+
+export interface RowOptions extends FilterOptions {
+  /** Replaces each value by a JSON object with only the fields at these JSON Pointers. */
+  select?: readonly string[];
   keysOnly?: boolean;
 }
 
@@ -40,9 +48,11 @@ export interface Page {
 export function scanMessage(table: string, options: RowOptions): pb.Scan {
   const { prefix = "", from = "", reverse = false, live, leaseMs = 0 } = options;
   checkRange(0, { leaseMs });
+  const { where = [], select = [], keysOnly } = options;
+  const { DETAIL_ROWS, DETAIL_KEYS, DETAIL_QUERY_ROWS, DETAIL_QUERY_KEYS } = pb.Scan_Detail;
   return pb.Scan.create({
     table,
-    detail: options.keysOnly ? pb.Scan_Detail.DETAIL_KEYS : pb.Scan_Detail.DETAIL_ROWS,
+    detail: keysOnly ? DETAIL_KEYS : DETAIL_ROWS,
     span: pb.Scan_Span.SPAN_AUTOMATIC,
     prefix: copyBytes(prefix),
     fromKey: copyBytes(from),
@@ -50,6 +60,10 @@ export function scanMessage(table: string, options: RowOptions): pb.Scan {
     reverse,
     routingKey: copyOptionalBytes(options.routingKey),
     ...(!live && { newSnapshot: {}, leaseMs: Math.ceil(leaseMs) }),
+    ...(where.length + select.length > 0 && {
+      detail: keysOnly ? DETAIL_QUERY_KEYS : DETAIL_QUERY_ROWS,
+      query: { filter: predicateMessages(where), select: [...select] },
+    }),
   });
 }
 

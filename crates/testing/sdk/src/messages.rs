@@ -84,10 +84,8 @@ pub enum Op {
     Cancel {
         id: Id,
     },
-    Scan {
-        table: String,
-        prefix: String,
-    },
+    Scan(Selection),
+    Totals(Selection),
     CreateOrderedTable {
         table: String,
     },
@@ -109,6 +107,31 @@ pub struct MemberOptions {
     pub release_timeout_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub auto_commit_ms: Option<u64>,
+}
+
+/// The rows that a scan or its totals are of.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Selection {
+    pub table: String,
+    pub prefix: String,
+    /// Each is a path, a comparison and a value.
+    pub r#where: Vec<(String, String, serde_json::Value)>,
+    pub select: Vec<String>,
+    pub sums: Vec<String>,
+}
+
+impl Selection {
+    pub fn new(table: &str, prefix: &str) -> Self {
+        Self { table: table.into(), prefix: prefix.into(), ..Self::default() }
+    }
+}
+
+/// The answer to [`Op::Totals`]. Each sum is its text, and the rows that it left out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summed {
+    pub rows: u64,
+    pub left_out: u64,
+    pub sums: Vec<(String, u64)>,
 }
 
 /// The answer to [`Op::PageBack`]. Its cursor is empty after the last page.

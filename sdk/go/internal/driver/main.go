@@ -24,6 +24,8 @@ type request struct {
 	Prefix           string
 	From, To, Cursor string
 	Limit            int
+	Where            [][3]any
+	Select, Sums     []string
 	Batch            contract.Batch
 	Reader           string
 	Table            string
@@ -45,6 +47,14 @@ type request struct {
 	Workers          int
 	Groups           int
 	DurationMs       int64 `json:"duration_ms"`
+}
+
+func (r request) scan() kore.Scan {
+	scan := kore.Scan{Table: r.Table, Prefix: r.Prefix, Select: r.Select}
+	for _, it := range r.Where {
+		scan.Where = append(scan.Where, kore.Predicate{Path: it[0].(string), Comparison: it[1].(string), Value: it[2]})
+	}
+	return scan
 }
 
 type object = contract.Object
@@ -118,13 +128,20 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 		return contract.ReceiptObject(d.client.Cancel(ctx, r.ID.Build()))
 	case "scan":
 		rows := []object{}
-		for entry, err := range d.client.Scan(ctx, kore.Scan{Table: r.Table, Prefix: r.Prefix}) {
+		for entry, err := range d.client.Scan(ctx, r.scan()) {
 			if err != nil {
 				return nil, err
 			}
 			rows = append(rows, object{"key": entry.Key.Name, "value": string(entry.Value)})
 		}
 		return object{"rows": rows}, nil
+	case "totals":
+		totals, err := d.client.Totals(ctx, r.scan(), r.Sums...)
+		sums := [][]any{}
+		for _, it := range totals.Sums {
+			sums = append(sums, []any{it.Total.String(), it.LeftOut})
+		}
+		return object{"rows": totals.Rows, "left_out": totals.LeftOut, "sums": sums}, err
 	case "create_ordered_table":
 		return object{}, d.client.CreateOrderedTable(ctx, r.Table)
 	case "page_back":

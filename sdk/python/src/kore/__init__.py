@@ -8,6 +8,7 @@ from ._consumer import AsyncConsumer
 from ._credentials import trust_file
 from ._errors import AbortedError, DamagedPageError, KoreError, NotAttemptedError, Reason, UnknownOutcomeError
 from ._processor import DeadLetter
+from ._scan import Predicate, Sum, Totals
 from ._tail import AsyncTail
 from ._values import (
     Change,
@@ -54,7 +55,10 @@ __all__ = [
     "Row",
     "Start",
     "Page",
+    "Predicate",
+    "Sum",
     "TableSize",
+    "Totals",
     "Tail",
     "UnknownOutcomeError",
     "WriteResult",

@@ -8,14 +8,15 @@ import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
-from typing import Self, TypeAlias
+from typing import Self, TypeAlias, Unpack
 
 from ._batch import Batch, Headers
-from ._client import DEFAULT_RETENTION, AsyncClient, scan_message
+from ._client import DEFAULT_RETENTION, AsyncClient
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
 from ._errors import KoreError, NotAttemptedError
 from ._loop_thread import LoopThread
+from ._scan import FilterOptions, KeyOptions, RowOptions, Totals, scan_message
 from ._tail import AsyncTail
 from ._update import Update
 from ._values import (
@@ -112,21 +113,8 @@ class Client:
     def end_offset(self, stream: str, partition: int) -> int:
         return self._loop.run(self._client.end_offset(stream, partition))
 
-    def scan(
-        self,
-        table: str,
-        prefix: Data = b"",
-        *,
-        routing_key: Data | None = None,
-        from_key: Data = b"",
-        to_key: Data | None = None,
-        reverse: bool = False,
-        keys_only: bool = False,
-        live: bool = False,
-        lease: Duration | None = None,
-    ) -> Iterator[Entry]:
-        scan = scan_message(table, prefix, routing_key, (from_key, to_key), reverse, live, lease)
-        pages = self._client._scan_entries(scan, keys_only)
+    def scan(self, table: str, prefix: Data = b"", **options: Unpack[RowOptions]) -> Iterator[Entry]:
+        pages = self._client._scan_entries(scan_message(table, prefix, **options))
 
         async def next_page() -> list[Entry] | None:
             return await anext(pages, None)
@@ -135,36 +123,17 @@ class Client:
             yield from entries
 
     def scan_page(
-        self,
-        table: str,
-        prefix: Data = b"",
-        *,
-        limit: int,
-        cursor: str | None = None,
-        routing_key: Data | None = None,
-        from_key: Data = b"",
-        to_key: Data | None = None,
-        reverse: bool = False,
-        keys_only: bool = False,
-        live: bool = False,
-        lease: Duration | None = None,
+        self, table: str, prefix: Data = b"", *, limit: int, cursor: str | None = None, **options: Unpack[RowOptions]
     ) -> Page:
-        scan = scan_message(table, prefix, routing_key, (from_key, to_key), reverse, live, lease)
-        return self._loop.run(self._client._scan_page(scan, keys_only, limit, cursor))
+        return self._loop.run(self._client.scan_page(table, prefix, limit=limit, cursor=cursor, **options))
 
-    def count(
-        self,
-        table: str,
-        prefix: Data = b"",
-        *,
-        routing_key: Data | None = None,
-        from_key: Data = b"",
-        to_key: Data | None = None,
-        live: bool = False,
-    ) -> TableSize:
-        return self._loop.run(
-            self._client.count(table, prefix, routing_key=routing_key, from_key=from_key, to_key=to_key, live=live)
-        )
+    def count(self, table: str, prefix: Data = b"", **options: Unpack[KeyOptions]) -> TableSize:
+        return self._loop.run(self._client.count(table, prefix, **options))
+
+    def totals(
+        self, table: str, prefix: Data = b"", *, sums: Sequence[str] = (), **options: Unpack[FilterOptions]
+    ) -> Totals:
+        return self._loop.run(self._client.totals(table, prefix, sums=sums, **options))
 
     def tail(self, stream: str, start: Start | Mapping[int, Start] = Start.OLDEST) -> Tail:
         return Tail(self._loop, self._loop.run(self._client.tail(stream, start)))

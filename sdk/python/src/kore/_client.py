@@ -6,10 +6,10 @@ import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from time import monotonic
-from typing import NoReturn, Self
+from typing import NoReturn, Self, Unpack
 
 from ._batch import Batch, Headers, set_key
-from ._codec import read_of, row_of
+from ._codec import read_of
 from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
 from ._dialling import resolve_all
@@ -18,13 +18,13 @@ from ._monitor import Monitor
 from ._processor import AsyncHandler, Processor
 from ._requests import Requests
 from ._router import Router
+from ._scan import FilterOptions, KeyOptions, RowOptions, Totals, entries_of, scan_message, totals_of
 from ._seeds import describe_any
 from ._session import log
 from ._tail import AsyncTail, resolve_ends
 from ._update import Update
 from ._values import (
     Data,
-    DoubtfulEntry,
     Duration,
     Entry,
     EventOffset,
@@ -36,9 +36,7 @@ from ._values import (
     Row,
     Start,
     TableSize,
-    to_bytes,
     to_millis,
-    to_optional_bytes,
 )
 from ._waiting import SILENCE_TIMEOUT
 from .v1.call_pb2 import Call
@@ -162,19 +160,7 @@ class AsyncClient:
         """The offset that the partition's next event will get. It is linearizable."""
         return await self._requests.end_offset(stream, partition)
 
-    async def scan(
-        self,
-        table: str,
-        prefix: Data = b"",
-        *,
-        routing_key: Data | None = None,
-        from_key: Data = b"",
-        to_key: Data | None = None,
-        reverse: bool = False,
-        keys_only: bool = False,
-        live: bool = False,
-        lease: Duration | None = None,
-    ) -> AsyncIterator[Entry]:
+    async def scan(self, table: str, prefix: Data = b"", **options: Unpack[RowOptions]) -> AsyncIterator[Entry]:
         """Yields the rows whose keys have the prefix, as of one instant.
 
         `from_key` is the lowest key, and `to_key` is above the highest, even with `reverse`. The rows are in key order
@@ -183,47 +169,53 @@ class AsyncClient:
         The snapshot lasts for `lease` while no page of up to 1,000 rows is read: from 10 seconds to 10 minutes, and
         by default one minute. If it is lost, the scan fails with `Reason.SNAPSHOT_EXPIRED`. A `live` scan reads each
         row as it then is. It may show one write of a batch and not another, but it never expires.
+
+        The nodes keep only the rows whose JSON values meet all of `where`. With `select`, each value is replaced by
+        a JSON object with only the fields at those JSON Pointers.
         """
-        scan = scan_message(table, prefix, routing_key, (from_key, to_key), reverse, live, lease)
-        async for entries in self._scan_entries(scan, keys_only):
+        async for entries in self._scan_entries(scan_message(table, prefix, **options)):
             for entry in entries:
                 yield entry
 
     async def scan_page(
-        self,
-        table: str,
-        prefix: Data = b"",
-        *,
-        limit: int,
-        cursor: str | None = None,
-        routing_key: Data | None = None,
-        from_key: Data = b"",
-        to_key: Data | None = None,
-        reverse: bool = False,
-        keys_only: bool = False,
-        live: bool = False,
-        lease: Duration | None = None,
+        self, table: str, prefix: Data = b"", *, limit: int, cursor: str | None = None, **options: Unpack[RowOptions]
     ) -> Page:
         """Returns up to `limit` rows in key order. To go on, pass the same arguments and the page's cursor."""
-        scan = scan_message(table, prefix, routing_key, (from_key, to_key), reverse, live, lease)
-        return await self._scan_page(scan, keys_only, limit, cursor)
+        if limit < 1:
+            raise ValueError("a page's limit must be at least 1")
+        entries: list[Entry] = []
+        scan = scan_message(table, prefix, **options)
+        scan.span, scan.continuation = Scan.SPAN_TABLE, cursor or ""
+        while True:
+            scan.limit = limit - len(entries)
+            async with aclosing(self._scan_pages(scan)) as pages:
+                page = await anext(pages)
+            entries += entries_of(table, page)
+            scan.continuation = page.continuation
+            if page.done or len(entries) >= limit:
+                return Page(entries, page.continuation or None)
 
-    async def count(
-        self,
-        table: str,
-        prefix: Data = b"",
-        *,
-        routing_key: Data | None = None,
-        from_key: Data = b"",
-        to_key: Data | None = None,
-        live: bool = False,
-    ) -> TableSize:
+    async def count(self, table: str, prefix: Data = b"", **options: Unpack[KeyOptions]) -> TableSize:
         """Counts the rows that `scan` would yield, and what they take on one replica."""
         rows = stored_bytes = 0
-        scan = scan_message(table, prefix, routing_key, (from_key, to_key), False, live, None)
-        async for page in self._scan_pages(scan, Scan.DETAIL_COUNT):
+        scan = scan_message(table, prefix, **options)
+        scan.detail = Scan.DETAIL_COUNT
+        async for page in self._scan_pages(scan):
             rows, stored_bytes = rows + page.count, stored_bytes + page.stored_bytes
         return TableSize(rows, stored_bytes)
+
+    async def totals(
+        self, table: str, prefix: Data = b"", *, sums: Sequence[str] = (), **options: Unpack[FilterOptions]
+    ) -> Totals:
+        """Counts the rows that `scan` would yield, and adds up the fields at these JSON Pointers, on the nodes."""
+        scan = scan_message(table, prefix, **options)
+        scan.detail = Scan.DETAIL_TOTALS
+        scan.query.SetInParent()
+        scan.query.sums.extend(sums)
+        *_, last = [page async for page in self._scan_pages(scan)]
+        if not last.HasField("totals"):
+            raise unexpected_response()
+        return totals_of(last.totals)
 
     async def tail(self, stream: str, start: Start | Mapping[int, Start] = Start.OLDEST) -> AsyncTail:
         """Reads all the stream's partitions and any that it gains, or the given ones, each from its own start.
@@ -348,27 +340,12 @@ class AsyncClient:
             deadline = monotonic() + SILENCE_TIMEOUT
             await self._router.refresh_until(lambda: self._router.map.version >= version, deadline)
 
-    async def _scan_entries(self, scan: Scan, keys_only: bool) -> AsyncIterator[list[Entry]]:
-        async for page in self._scan_pages(scan, Scan.DETAIL_KEYS if keys_only else Scan.DETAIL_ROWS):
+    async def _scan_entries(self, scan: Scan) -> AsyncIterator[list[Entry]]:
+        async for page in self._scan_pages(scan):
             yield entries_of(scan.table, page)
 
-    async def _scan_page(self, scan: Scan, keys_only: bool, limit: int, cursor: str | None) -> Page:
-        if limit < 1:
-            raise ValueError("a page's limit must be at least 1")
-        entries: list[Entry] = []
-        scan.span, scan.continuation = Scan.SPAN_TABLE, cursor or ""
-        while True:
-            scan.limit = limit - len(entries)
-            async with aclosing(self._scan_pages(scan, Scan.DETAIL_KEYS if keys_only else Scan.DETAIL_ROWS)) as pages:
-                page = await anext(pages)
-            entries += entries_of(scan.table, page)
-            scan.continuation = page.continuation
-            if page.done or len(entries) >= limit:
-                return Page(entries, page.continuation or None)
-
-    async def _scan_pages(self, scan: Scan, detail: Scan.Detail) -> AsyncGenerator[ScanPage, None]:
+    async def _scan_pages(self, scan: Scan) -> AsyncGenerator[ScanPage, None]:
         call, map = Call(scan=scan), self._router.map
-        call.scan.detail = detail
         partitions = [map.group_of_name(scan.routing_key)] if scan.HasField("routing_key") else range(map.partitions)
         for partition in partitions:
             call.scan.partition, call.scan.cursor, is_done = partition, b"", False
@@ -384,36 +361,3 @@ class AsyncClient:
                 yield response.scan
             if response.scan.merged:
                 return
-
-
-def entries_of(table: str, page: ScanPage) -> list[Entry]:
-    return [
-        (DoubtfulEntry if page.expiries_in_doubt and it.row.expires_ms else Entry)(
-            Key(table, it.key, it.routing_key or None), row_of(it.row), it.value_bytes
-        )
-        for it in page.rows
-    ]
-
-
-def scan_message(
-    table: str,
-    prefix: Data,
-    routing_key: Data | None,
-    bounds: tuple[Data, Data | None],
-    reverse: bool,
-    live: bool,
-    lease: Duration | None,
-) -> Scan:
-    scan = Scan(
-        table=table,
-        prefix=to_bytes(prefix),
-        routing_key=to_optional_bytes(routing_key),
-        from_key=to_bytes(bounds[0]),
-        to_key=to_optional_bytes(bounds[1]),
-        reverse=reverse,
-        span=Scan.SPAN_AUTOMATIC,
-    )
-    if not live:
-        scan.new_snapshot.SetInParent()
-        scan.lease_ms = 0 if lease is None else min(to_millis(lease), 2**31)
-    return scan

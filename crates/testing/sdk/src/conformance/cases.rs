@@ -9,11 +9,12 @@ use kore_client::{Client, Fetch, Start, StreamChange, Token};
 use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::{Batch, Compaction, Event, Key, Retention, StreamPartition, limits};
 use kore_sdk_tests::messages::{
-    Done, Found, Op, Paged, Polled, Receipt, Record, Scanned, ScannedRow,
+    Done, Found, Op, Paged, Polled, Receipt, Record, Scanned, ScannedRow, Selection,
 };
 use serde_json::{Value, json};
 
 use super::processors::{Processors, counter};
+use super::queries;
 use crate::driver::{Access, Driver, GivenToken, Library};
 
 pub const FORBIDDEN_TABLE: &str = "secrets";
@@ -57,6 +58,7 @@ pub async fn run(
     report("a scan gives each row once", cases.scans().await)?;
     report("an ordered table is listed in order", cases.ordered_scans().await)?;
     report("a scan shows all of a batch or none", cases.scans_beside_writes().await)?;
+    report("the nodes filter and add up", queries::run(driver, admin, &cases.name).await)?;
     let processors = Processors { library, access, admin };
     report(
         "a processor commits past what compaction has removed",
@@ -445,7 +447,7 @@ impl Cases<'_> {
             let writes: Vec<_> = chunk.iter().map(|row| self.put(&row.key, &row.value)).collect();
             self.commit(json!({"writes": writes})).await?;
         }
-        let scan = Op::Scan { table: self.name.clone(), prefix: "scan/".into() };
+        let scan = Op::Scan(Selection::new(&self.name, "scan/"));
         let Scanned { rows: mut found } = self.driver.ok(scan).await?;
         found.sort();
         ensure!(
@@ -464,8 +466,7 @@ impl Cases<'_> {
             Vec::from_iter((10..99).map(|n| ScannedRow { key: n.to_string(), value: "v".into() }));
         let put = |it: Batch, row: &ScannedRow| it.put(Key::new(&*table, row.key.clone()), "v");
         self.admin.commit(rows.iter().fold(Batch::new(), put)).await?;
-        let all: Scanned =
-            self.driver.ok(Op::Scan { table: table.clone(), prefix: "".into() }).await?;
+        let all: Scanned = self.driver.ok(Op::Scan(Selection::new(&table, ""))).await?;
         ensure!(all.rows == rows, "it gave {:?}", all.rows);
 
         let mut cursor = String::new();
@@ -496,7 +497,7 @@ impl Cases<'_> {
         let scan = async {
             for _ in 0..5 {
                 let before = acknowledged.get();
-                let scan = Op::Scan { table: self.name.clone(), prefix: "instant/".into() };
+                let scan = Op::Scan(Selection::new(&self.name, "instant/"));
                 let Scanned { rows } = self.driver.ok(scan).await?;
                 let is_whole = rows.len() == 40 && rows.iter().all(|it| it.value == rows[0].value);
                 ensure!(is_whole, "it tore a batch: {rows:?}");

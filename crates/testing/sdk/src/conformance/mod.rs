@@ -15,6 +15,7 @@ mod name_servers;
 mod names;
 mod processors;
 mod proxy;
+mod queries;
 mod random_members;
 mod readers;
 mod recording;

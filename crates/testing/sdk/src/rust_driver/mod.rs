@@ -13,10 +13,11 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use kore_client::{
     Client, CommitError, Committed, Consumer, ConsumerRecord, Error, Inspection, Start, Tail,
 };
+use kore_model::query::{Comparison, Predicate};
 use kore_model::{Batch, Offset, Scan, StreamPartition, UnknownOutcome};
 use kore_sdk_tests::messages::{
     Done, End, Failure, FailureKind, Found, Generated, Op, Paged, Polled, Receipt, Request,
-    Response, Scanned,
+    Response, Scanned, Selection, Summed,
 };
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -194,9 +195,15 @@ impl RustDriver {
                 let cursor = page.next.map(|it| it.to_string()).unwrap_or_default();
                 json!(Paged { rows: page.rows.into_iter().map(Into::into).collect(), cursor })
             }
-            Op::Scan { table, prefix } => {
-                let rows = client.scan(Scan::new(table).with_prefix(prefix)).map_ok(Into::into);
+            Op::Scan(selection) => {
+                let rows = client.scan(scan_of(&selection)?).map_ok(Into::into);
                 json!(Scanned { rows: rows.try_collect().await? })
+            }
+            Op::Totals(selection) => {
+                let paths = Vec::from_iter(selection.sums.iter().map(String::as_str));
+                let totals = client.totals(&scan_of(&selection)?, &paths).await?;
+                let sums = totals.sums.iter().map(|it| (it.total.to_string(), it.left_out));
+                json!(Summed { rows: totals.rows, left_out: totals.left_out, sums: sums.collect() })
             }
         }))
     }
@@ -216,6 +223,15 @@ impl RustDriver {
         self.readers.lock().insert(name, reader);
         json!(Done {})
     }
+}
+
+fn scan_of(selection: &Selection) -> Result<Scan> {
+    let scan = Scan::new(&*selection.table).with_prefix(selection.prefix.clone());
+    selection.r#where.iter().try_fold(scan.selecting(&selection.select), |scan, (path, how, it)| {
+        let comparison = Comparison::ALL.into_iter().find(|it| it.symbol() == how);
+        let comparison = comparison.ok_or_else(|| anyhow::anyhow!("{how} is no comparison"))?;
+        Ok(scan.matching(Predicate::new(path, comparison, it.clone())))
+    })
 }
 
 impl Reader {

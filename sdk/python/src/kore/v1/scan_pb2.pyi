@@ -9,15 +9,21 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Scan(_message.Message):
-    __slots__ = ("table", "partition", "prefix", "routing_key", "cursor", "limit", "detail", "new_snapshot", "new_partition_snapshot", "snapshot", "lease_ms", "from_key", "to_key", "reverse", "span", "continuation")
+    __slots__ = ("table", "partition", "prefix", "routing_key", "cursor", "limit", "detail", "new_snapshot", "new_partition_snapshot", "snapshot", "lease_ms", "from_key", "to_key", "reverse", "span", "continuation", "query")
     class Detail(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         DETAIL_ROWS: _ClassVar[Scan.Detail]
         DETAIL_KEYS: _ClassVar[Scan.Detail]
         DETAIL_COUNT: _ClassVar[Scan.Detail]
+        DETAIL_QUERY_ROWS: _ClassVar[Scan.Detail]
+        DETAIL_QUERY_KEYS: _ClassVar[Scan.Detail]
+        DETAIL_TOTALS: _ClassVar[Scan.Detail]
     DETAIL_ROWS: Scan.Detail
     DETAIL_KEYS: Scan.Detail
     DETAIL_COUNT: Scan.Detail
+    DETAIL_QUERY_ROWS: Scan.Detail
+    DETAIL_QUERY_KEYS: Scan.Detail
+    DETAIL_TOTALS: Scan.Detail
     class Span(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SPAN_PARTITION: _ClassVar[Scan.Span]
@@ -44,6 +50,7 @@ class Scan(_message.Message):
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
     CONTINUATION_FIELD_NUMBER: _ClassVar[int]
+    QUERY_FIELD_NUMBER: _ClassVar[int]
     table: str
     partition: int
     prefix: bytes
@@ -60,10 +67,51 @@ class Scan(_message.Message):
     reverse: bool
     span: Scan.Span
     continuation: str
-    def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., prefix: _Optional[bytes] = ..., routing_key: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ..., detail: _Optional[_Union[Scan.Detail, str]] = ..., new_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., new_partition_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., snapshot: _Optional[int] = ..., lease_ms: _Optional[int] = ..., from_key: _Optional[bytes] = ..., to_key: _Optional[bytes] = ..., reverse: bool = ..., span: _Optional[_Union[Scan.Span, str]] = ..., continuation: _Optional[str] = ...) -> None: ...
+    query: Query
+    def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., prefix: _Optional[bytes] = ..., routing_key: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ..., detail: _Optional[_Union[Scan.Detail, str]] = ..., new_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., new_partition_snapshot: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., snapshot: _Optional[int] = ..., lease_ms: _Optional[int] = ..., from_key: _Optional[bytes] = ..., to_key: _Optional[bytes] = ..., reverse: bool = ..., span: _Optional[_Union[Scan.Span, str]] = ..., continuation: _Optional[str] = ..., query: _Optional[_Union[Query, _Mapping]] = ...) -> None: ...
+
+class Query(_message.Message):
+    __slots__ = ("filter", "select", "sums", "index")
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    SELECT_FIELD_NUMBER: _ClassVar[int]
+    SUMS_FIELD_NUMBER: _ClassVar[int]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    filter: _containers.RepeatedCompositeFieldContainer[Predicate]
+    select: _containers.RepeatedScalarFieldContainer[str]
+    sums: _containers.RepeatedScalarFieldContainer[str]
+    index: str
+    def __init__(self, filter: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., select: _Optional[_Iterable[str]] = ..., sums: _Optional[_Iterable[str]] = ..., index: _Optional[str] = ...) -> None: ...
+
+class Predicate(_message.Message):
+    __slots__ = ("path", "comparison", "value")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    COMPARISON_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    comparison: str
+    value: str
+    def __init__(self, path: _Optional[str] = ..., comparison: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+
+class Totals(_message.Message):
+    __slots__ = ("rows", "left_out", "sums")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    LEFT_OUT_FIELD_NUMBER: _ClassVar[int]
+    SUMS_FIELD_NUMBER: _ClassVar[int]
+    rows: int
+    left_out: int
+    sums: _containers.RepeatedCompositeFieldContainer[Sum]
+    def __init__(self, rows: _Optional[int] = ..., left_out: _Optional[int] = ..., sums: _Optional[_Iterable[_Union[Sum, _Mapping]]] = ...) -> None: ...
+
+class Sum(_message.Message):
+    __slots__ = ("total", "left_out")
+    TOTAL_FIELD_NUMBER: _ClassVar[int]
+    LEFT_OUT_FIELD_NUMBER: _ClassVar[int]
+    total: str
+    left_out: int
+    def __init__(self, total: _Optional[str] = ..., left_out: _Optional[int] = ...) -> None: ...
 
 class ScanPage(_message.Message):
-    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt", "snapshot", "merged", "continuation")
+    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt", "snapshot", "merged", "continuation", "totals", "restarted")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -73,6 +121,8 @@ class ScanPage(_message.Message):
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     MERGED_FIELD_NUMBER: _ClassVar[int]
     CONTINUATION_FIELD_NUMBER: _ClassVar[int]
+    TOTALS_FIELD_NUMBER: _ClassVar[int]
+    RESTARTED_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[ScannedRow]
     count: int
     stored_bytes: int
@@ -82,7 +132,9 @@ class ScanPage(_message.Message):
     snapshot: int
     merged: bool
     continuation: str
-    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ..., snapshot: _Optional[int] = ..., merged: bool = ..., continuation: _Optional[str] = ...) -> None: ...
+    totals: Totals
+    restarted: bool
+    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ..., snapshot: _Optional[int] = ..., merged: bool = ..., continuation: _Optional[str] = ..., totals: _Optional[_Union[Totals, _Mapping]] = ..., restarted: bool = ...) -> None: ...
 
 class ScannedRow(_message.Message):
     __slots__ = ("key", "routing_key", "row", "value_bytes")

@@ -284,6 +284,14 @@ public final class KoreClient implements AutoCloseable {
     return scan.size(router, timeout);
   }
 
+  /**
+   * Counts the selected rows, and adds up the fields at these JSON Pointers, on the nodes. Unlike
+   * {@link #count}, it takes a scan that has a {@link Where}.
+   */
+  public Scan.Totals totals(Scan scan, String... sums) {
+    return scan.totals(router, List.of(sums), timeout);
+  }
+
   /** Returns the offset that the partition's next event will get. It is linearizable. */
   public long endOffset(String stream, int partition) {
     return Query.endOffset(router, stream, partition).await(timeout);

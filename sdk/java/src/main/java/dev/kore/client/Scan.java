@@ -3,9 +3,11 @@ package dev.kore.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.kore.proto.v1.Scan.Detail;
 import dev.kore.proto.v1.ScanPage;
 import dev.kore.proto.v1.ScannedRow;
 import dev.kore.proto.v1.Unit;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -36,9 +38,31 @@ public final class Scan {
   /** How many rows a scan selects, and what they take on one replica. */
   public record Size(long rows, long storedBytes) {}
 
+  /**
+   * How many rows match a scan, and what their fields add up to.
+   *
+   * @param leftOut the rows that could not be judged: the value is not JSON, or a field of a {@link
+   *     Where} is missing or cannot be compared
+   * @param sums in the order of the paths that were given
+   */
+  public record Totals(long rows, long leftOut, List<Sum> sums) {}
+
+  /**
+   * The exact sum of one field.
+   *
+   * @param leftOut the matching rows that have no number there
+   */
+  public record Sum(BigDecimal total, long leftOut) {}
+
   private final dev.kore.proto.v1.Scan message;
 
   private Scan(dev.kore.proto.v1.Scan.Builder message) {
+    if (message.hasQuery()) {
+      boolean hasValues =
+          message.getDetail() == Detail.DETAIL_ROWS
+              || message.getDetail() == Detail.DETAIL_QUERY_ROWS;
+      message.setDetail(hasValues ? Detail.DETAIL_QUERY_ROWS : Detail.DETAIL_QUERY_KEYS);
+    }
     this.message = message.build();
   }
 
@@ -92,9 +116,21 @@ public final class Scan {
     return routedBy(routingKey.getBytes(UTF_8));
   }
 
+  /** Selects the rows whose JSON values meet this condition too. The nodes test it. */
+  public Scan where(Where condition) {
+    return new Scan(
+        message.toBuilder().setQuery(message.getQuery().toBuilder().addFilter(condition.message)));
+  }
+
+  /** Replaces each value by a JSON object with only the fields at these JSON Pointers. */
+  public Scan select(String... paths) {
+    return new Scan(
+        message.toBuilder().setQuery(message.getQuery().toBuilder().addAllSelect(List.of(paths))));
+  }
+
   /** Leaves the values out. */
   public Scan keysOnly() {
-    return new Scan(message.toBuilder().setDetail(dev.kore.proto.v1.Scan.Detail.DETAIL_KEYS));
+    return new Scan(message.toBuilder().setDetail(Detail.DETAIL_KEYS));
   }
 
   /**
@@ -144,12 +180,24 @@ public final class Scan {
   }
 
   Size size(Router router, long timeout) {
-    return pages(
-            router,
-            message.toBuilder().setDetail(dev.kore.proto.v1.Scan.Detail.DETAIL_COUNT),
-            timeout)
+    return pages(router, message.toBuilder().setDetail(Detail.DETAIL_COUNT), timeout)
         .map(page -> new Size(page.getCount(), page.getStoredBytes()))
         .reduce(new Size(0, 0), (a, b) -> new Size(a.rows + b.rows, a.storedBytes + b.storedBytes));
+  }
+
+  Totals totals(Router router, List<String> paths, long timeout) {
+    var next = message.toBuilder().setDetail(Detail.DETAIL_TOTALS);
+    next.getQueryBuilder().addAllSums(paths);
+    var last =
+        pages(router, next, timeout)
+            .reduce((earlier, later) -> later)
+            .filter(ScanPage::hasTotals)
+            .orElseThrow(() -> NotAttemptedException.invalid(Reason.MALFORMED, "no totals came"))
+            .getTotals();
+    var sums =
+        last.getSumsList().stream()
+            .map(it -> new Sum(new BigDecimal(it.getTotal()), it.getLeftOut()));
+    return new Totals(last.getRows(), last.getLeftOut(), sums.toList());
   }
 
   /** Walks the partitions one at a time. A page may be empty and not the last. */

@@ -103,14 +103,20 @@ public final class Driver {
       case "inspect" -> Values.of(client.inspect(Values.id(request.getAsJsonObject("id"))));
       case "cancel" -> Values.of(client.cancel(Values.id(request.getAsJsonObject("id"))));
       case "scan" -> {
-        var entries =
-            client.scan(
-                Scan.of(Values.text(request, "table")).withPrefix(Values.text(request, "prefix")));
+        var scan = Values.scan(request).withPrefix(Values.text(request, "prefix"));
+        String[] paths = Values.texts(request, "select");
+        var entries = client.scan(paths.length == 0 ? scan : scan.select(paths));
         yield Values.object(
             "rows",
             entries
                 .map(it -> Values.object("key", it.key().name(), "value", it.row().text()))
                 .toList());
+      }
+      case "totals" -> {
+        var totals = client.totals(Values.scan(request), Values.texts(request, "sums"));
+        var sums = totals.sums().stream().map(it -> List.of(it.total().toString(), it.leftOut()));
+        yield Values.object(
+            "rows", totals.rows(), "left_out", totals.leftOut(), "sums", sums.toList());
       }
       case "create_ordered_table" -> {
         client.createOrderedTable(Values.text(request, "table"));

@@ -17,7 +17,9 @@ import dev.kore.client.Reason;
 import dev.kore.client.Receipt;
 import dev.kore.client.RequestId;
 import dev.kore.client.Row;
+import dev.kore.client.Scan;
 import dev.kore.client.StreamRecord;
+import dev.kore.client.Where;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Converts between the library's values and those of the driver's contract, in sdk/README.md. */
 public final class Values {
@@ -62,6 +65,35 @@ public final class Values {
       object.put((String) pairs[i], pairs[i + 1]);
     }
     return object;
+  }
+
+  static String[] texts(JsonObject object, String field) {
+    return GSON.fromJson(object.get(field), String[].class);
+  }
+
+  static Scan scan(JsonObject json) {
+    Scan scan = Scan.of(text(json, "table"));
+    for (Where it : where(json)) {
+      scan = scan.where(it);
+    }
+    return scan;
+  }
+
+  static List<Where> where(JsonObject json) {
+    return Stream.of(GSON.fromJson(json.get("where"), Object[][].class))
+        .map(Values::where)
+        .toList();
+  }
+
+  private static Where where(Object[] parts) {
+    String path = (String) parts[0];
+    String comparison = (String) parts[1];
+    if (parts[2] instanceof Number number) {
+      return Where.of(path, comparison, number);
+    }
+    return parts[2] instanceof Boolean flag
+        ? Where.of(path, comparison, flag)
+        : Where.of(path, comparison, (String) parts[2]);
   }
 
   static Key key(JsonObject json) {
