@@ -54,6 +54,23 @@ func (c *Client) DropTable(ctx context.Context, name string) error {
 	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_DropTable{DropTable: name}})
 }
 
+// CreateIndex defines a secondary index on the fields at these JSON Pointers, for the rows that meet all of
+// where. Look-ups wait until it is built. It fails with [AlreadyExists] if the table has one of that name.
+func (c *Client) CreateIndex(ctx context.Context, table, name string, fields []string, where ...Predicate) error {
+	filter, err := predicateMessages(where)
+	if err != nil {
+		return err
+	}
+	create := &korepb.AlterClusterRequest_CreateIndex{Table: table, Index: &korepb.Index{Name: name, Fields: fields, Filter: filter}}
+	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_CreateIndex_{CreateIndex: create}})
+}
+
+// DropIndex removes a secondary index, and no row.
+func (c *Client) DropIndex(ctx context.Context, table, name string) error {
+	drop := &korepb.AlterClusterRequest_DropIndex{Table: table, Name: name}
+	return c.change(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_DropIndex_{DropIndex: drop}})
+}
+
 // CreateStream fails with [AlreadyExists] if there is a stream of that name.
 func (c *Client) CreateStream(ctx context.Context, name string, config StreamConfig) error {
 	create := &korepb.AlterClusterRequest_CreateStream{Name: name, Retention: config.retention()}

@@ -220,7 +220,8 @@ func refusalFrom(m *korepb.NotAttempted) *NotAttemptedError {
 	mistake := m.GetInvalid()
 	if mistake == nil {
 		retryAfter := time.Duration(m.GetBusy().GetRetryAfterMs()) * time.Millisecond
-		detail := cmp.Or(m.GetUnavailable().GetClocksInDoubt(), m.GetUnavailable().GetEventsMissing(), m.GetNearLimit().GetDetail())
+		why := m.GetUnavailable()
+		detail := cmp.Or(why.GetClocksInDoubt(), why.GetEventsMissing(), why.GetIndexBuilding(), m.GetNearLimit().GetDetail())
 		return &NotAttemptedError{Reason: cmp.Or(reasonOf(m), Unavailable), Detail: detail, RetryAfter: retryAfter}
 	}
 	refusal := &NotAttemptedError{Reason: cmp.Or(reasonOf(mistake), Malformed), Invalid: true}

@@ -25,6 +25,9 @@ type Scan struct {
 	Where []Predicate
 	// Select, if set, replaces each value by a JSON object with only the fields at these JSON Pointers.
 	Select []string
+	// Index, if set, names the secondary index that finds the rows of Where. They are then in its order,
+	// and only each page is of one instant.
+	Index string
 	// KeysOnly leaves the values out.
 	KeysOnly bool
 	// Live reads each row as it then is, and takes no snapshot. Such a scan may show one write of a
@@ -76,7 +79,7 @@ func (c *Client) Scan(ctx context.Context, scan Scan) iter.Seq2[Entry, error] {
 
 // ScanPage returns up to limit of the selected rows in key order, and the cursor of the next page.
 // The cursor is empty at the start and after the last page. It is safe in a URL, and works in any
-// process, with the same scan.
+// process, with the same scan. A page of an index is in its order, and may be short though it is not the last.
 func (c *Client) ScanPage(ctx context.Context, scan Scan, limit int, cursor string) ([]Entry, string, error) {
 	if limit < 1 || limit > math.MaxInt32 {
 		return nil, "", invalid(Malformed, "a page's limit must be from 1 to 2147483647")
@@ -94,7 +97,7 @@ func (c *Client) ScanPage(ctx context.Context, scan Scan, limit int, cursor stri
 		for _, it := range page.Rows {
 			entries = append(entries, scan.entry(page, it))
 		}
-		if cursor, message.Limit = page.Continuation, uint32(limit-len(entries)); len(entries) >= limit {
+		if cursor, message.Limit = page.Continuation, uint32(limit-len(entries)); len(entries) >= limit || scan.Index != "" {
 			break
 		}
 	}
@@ -137,7 +140,7 @@ func (s Scan) message() (*korepb.Scan, error) {
 		message.View = &korepb.Scan_NewSnapshot{NewSnapshot: &korepb.Unit{}}
 		message.LeaseMs = uint32(min(max(s.Lease.Milliseconds(), 0), math.MaxUint32))
 	}
-	if len(s.Where) == 0 && len(s.Select) == 0 {
+	if len(s.Where) == 0 && len(s.Select) == 0 && s.Index == "" {
 		return message, nil
 	}
 	message.Detail = korepb.Scan_DETAIL_QUERY_ROWS
@@ -145,7 +148,7 @@ func (s Scan) message() (*korepb.Scan, error) {
 		message.Detail = korepb.Scan_DETAIL_QUERY_KEYS
 	}
 	filter, err := predicateMessages(s.Where)
-	message.Query = &korepb.Query{Filter: filter, Select: s.Select}
+	message.Query = &korepb.Query{Filter: filter, Select: s.Select, Index: s.Index}
 	return message, err
 }
 
@@ -172,7 +175,7 @@ func (c *Client) scanPages(ctx context.Context, message *korepb.Scan) iter.Seq2[
 			r, err := c.ask(ctx, route, &korepb.Call{Request: &korepb.Call_Scan{Scan: message}})
 			page := r.response.GetScan()
 			isLast := page.GetDone() && (page.GetMerged() || message.Partition+1 == end)
-			if err == nil && (page == nil || message.View != nil && page.Snapshot == nil && !isLast) {
+			if err == nil && (page == nil || message.View != nil && page.Snapshot == nil && !isLast && !page.Merged) {
 				err = unexpectedResponse(RequestID{})
 			}
 			if !yield(page, err) || err != nil || isLast {

@@ -131,7 +131,7 @@ func (x Slowness_Bottleneck) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slowness_Bottleneck.Descriptor instead.
 func (Slowness_Bottleneck) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19, 0}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type ClockStatus_State int32
@@ -192,7 +192,7 @@ func (x ClockStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ClockStatus_State.Descriptor instead.
 func (ClockStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{20, 0}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // One change to the cluster's metadata. The control group's leader applies it.
@@ -213,6 +213,8 @@ type AlterClusterRequest struct {
 	//	*AlterClusterRequest_Barrier
 	//	*AlterClusterRequest_CreateTableWithChanges_
 	//	*AlterClusterRequest_CreateOrderedTable_
+	//	*AlterClusterRequest_CreateIndex_
+	//	*AlterClusterRequest_DropIndex_
 	//	*AlterClusterRequest_AlterStream_
 	//	*AlterClusterRequest_DropTopic_
 	//	*AlterClusterRequest_AlterUser
@@ -357,6 +359,24 @@ func (x *AlterClusterRequest) GetCreateOrderedTable() *AlterClusterRequest_Creat
 	return nil
 }
 
+func (x *AlterClusterRequest) GetCreateIndex() *AlterClusterRequest_CreateIndex {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_CreateIndex_); ok {
+			return x.CreateIndex
+		}
+	}
+	return nil
+}
+
+func (x *AlterClusterRequest) GetDropIndex() *AlterClusterRequest_DropIndex {
+	if x != nil {
+		if x, ok := x.Change.(*AlterClusterRequest_DropIndex_); ok {
+			return x.DropIndex
+		}
+	}
+	return nil
+}
+
 func (x *AlterClusterRequest) GetAlterStream() *AlterClusterRequest_AlterStream {
 	if x != nil {
 		if x, ok := x.Change.(*AlterClusterRequest_AlterStream_); ok {
@@ -467,6 +487,14 @@ type AlterClusterRequest_CreateOrderedTable_ struct {
 	CreateOrderedTable *AlterClusterRequest_CreateOrderedTable `protobuf:"bytes,12,opt,name=create_ordered_table,json=createOrderedTable,proto3,oneof"`
 }
 
+type AlterClusterRequest_CreateIndex_ struct {
+	CreateIndex *AlterClusterRequest_CreateIndex `protobuf:"bytes,13,opt,name=create_index,json=createIndex,proto3,oneof"`
+}
+
+type AlterClusterRequest_DropIndex_ struct {
+	DropIndex *AlterClusterRequest_DropIndex `protobuf:"bytes,14,opt,name=drop_index,json=dropIndex,proto3,oneof"`
+}
+
 type AlterClusterRequest_AlterStream_ struct {
 	AlterStream *AlterClusterRequest_AlterStream `protobuf:"bytes,15,opt,name=alter_stream,json=alterStream,proto3,oneof"`
 }
@@ -520,6 +548,10 @@ func (*AlterClusterRequest_Barrier) isAlterClusterRequest_Change() {}
 func (*AlterClusterRequest_CreateTableWithChanges_) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_CreateOrderedTable_) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_CreateIndex_) isAlterClusterRequest_Change() {}
+
+func (*AlterClusterRequest_DropIndex_) isAlterClusterRequest_Change() {}
 
 func (*AlterClusterRequest_AlterStream_) isAlterClusterRequest_Change() {}
 
@@ -1492,7 +1524,8 @@ type TableInfo struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id    uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// It keeps its keys in order.
-	Ordered       bool `protobuf:"varint,3,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Ordered       bool     `protobuf:"varint,3,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Indexes       []*Index `protobuf:"bytes,4,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1548,6 +1581,77 @@ func (x *TableInfo) GetOrdered() bool {
 	return false
 }
 
+func (x *TableInfo) GetIndexes() []*Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// A secondary index of a table whose values are JSON. See `docs/modelling.md`.
+type Index struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has the rules of a table's name, and is unique within its table.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The JSON Pointers of the fields by which it sorts, the most significant first.
+	Fields []string `protobuf:"bytes,2,rep,name=fields,proto3" json:"fields,omitempty"`
+	// It has only the rows for which all of these hold.
+	Filter        []*Predicate `protobuf:"bytes,3,rep,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Index) Reset() {
+	*x = Index{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index) ProtoMessage() {}
+
+func (x *Index) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index.ProtoReflect.Descriptor instead.
+func (*Index) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Index) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Index) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Index) GetFilter() []*Predicate {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 // A table or a stream that is being dropped.
 type PendingDrop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1563,7 +1667,7 @@ type PendingDrop struct {
 
 func (x *PendingDrop) Reset() {
 	*x = PendingDrop{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[13]
+	mi := &file_kore_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1679,7 @@ func (x *PendingDrop) String() string {
 func (*PendingDrop) ProtoMessage() {}
 
 func (x *PendingDrop) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[13]
+	mi := &file_kore_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1692,7 @@ func (x *PendingDrop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDrop.ProtoReflect.Descriptor instead.
 func (*PendingDrop) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingDrop) GetName() string {
@@ -1659,7 +1763,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[14]
+	mi := &file_kore_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1775,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[14]
+	mi := &file_kore_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1788,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamInfo) GetName() string {
@@ -1782,7 +1886,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[15]
+	mi := &file_kore_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1898,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[15]
+	mi := &file_kore_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1911,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -1965,13 +2069,15 @@ type NodeSizes struct {
 	// In the Raft groups that it leads. The sum over all groups is the size of one copy.
 	Led           []*CollectionSize `protobuf:"bytes,2,rep,name=led,proto3" json:"led,omitempty"`
 	LedRaftGroups []uint32          `protobuf:"varint,3,rep,packed,name=led_raft_groups,json=ledRaftGroups,proto3" json:"led_raft_groups,omitempty"`
+	// In the Raft groups that it leads, for each secondary index in its map.
+	LedIndexes    []*IndexSize `protobuf:"bytes,4,rep,name=led_indexes,json=ledIndexes,proto3" json:"led_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSizes) Reset() {
 	*x = NodeSizes{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	mi := &file_kore_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2089,7 @@ func (x *NodeSizes) String() string {
 func (*NodeSizes) ProtoMessage() {}
 
 func (x *NodeSizes) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[16]
+	mi := &file_kore_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2102,7 @@ func (x *NodeSizes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSizes.ProtoReflect.Descriptor instead.
 func (*NodeSizes) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeSizes) GetHeld() []*CollectionSize {
@@ -2020,6 +2126,110 @@ func (x *NodeSizes) GetLedRaftGroups() []uint32 {
 	return nil
 }
 
+func (x *NodeSizes) GetLedIndexes() []*IndexSize {
+	if x != nil {
+		return x.LedIndexes
+	}
+	return nil
+}
+
+// How many of a table's rows an index has, and how many it has not.
+type IndexSize struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint32                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Rows  uint64                 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The rows that fail the index's filter.
+	FilteredOut uint64 `protobuf:"varint,4,opt,name=filtered_out,json=filteredOut,proto3" json:"filtered_out,omitempty"`
+	// The other rows whose value is not JSON, or lacks a field.
+	LeftOut uint64 `protobuf:"varint,5,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// The rows that the build has yet to visit.
+	Unvisited uint64 `protobuf:"varint,6,opt,name=unvisited,proto3" json:"unvisited,omitempty"`
+	// About how much memory it takes.
+	Bytes         uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexSize) Reset() {
+	*x = IndexSize{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexSize) ProtoMessage() {}
+
+func (x *IndexSize) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexSize.ProtoReflect.Descriptor instead.
+func (*IndexSize) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *IndexSize) GetTable() uint32 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *IndexSize) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IndexSize) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *IndexSize) GetFilteredOut() uint64 {
+	if x != nil {
+		return x.FilteredOut
+	}
+	return 0
+}
+
+func (x *IndexSize) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *IndexSize) GetUnvisited() uint64 {
+	if x != nil {
+		return x.Unvisited
+	}
+	return 0
+}
+
+func (x *IndexSize) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // The size of a table's rows, or what a stream's events take on disk.
 type CollectionSize struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2032,7 +2242,7 @@ type CollectionSize struct {
 
 func (x *CollectionSize) Reset() {
 	*x = CollectionSize{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	mi := &file_kore_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2254,7 @@ func (x *CollectionSize) String() string {
 func (*CollectionSize) ProtoMessage() {}
 
 func (x *CollectionSize) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[17]
+	mi := &file_kore_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2267,7 @@ func (x *CollectionSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSize.ProtoReflect.Descriptor instead.
 func (*CollectionSize) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CollectionSize) GetId() uint32 {
@@ -2110,7 +2320,7 @@ type TierStatus struct {
 
 func (x *TierStatus) Reset() {
 	*x = TierStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2332,7 @@ func (x *TierStatus) String() string {
 func (*TierStatus) ProtoMessage() {}
 
 func (x *TierStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[18]
+	mi := &file_kore_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2345,7 @@ func (x *TierStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierStatus.ProtoReflect.Descriptor instead.
 func (*TierStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TierStatus) GetObjects() uint64 {
@@ -2222,7 +2432,7 @@ type Slowness struct {
 
 func (x *Slowness) Reset() {
 	*x = Slowness{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[19]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2444,7 @@ func (x *Slowness) String() string {
 func (*Slowness) ProtoMessage() {}
 
 func (x *Slowness) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[19]
+	mi := &file_kore_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2457,7 @@ func (x *Slowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
 func (*Slowness) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Slowness) GetBottleneck() Slowness_Bottleneck {
@@ -2285,7 +2495,7 @@ type ClockStatus struct {
 
 func (x *ClockStatus) Reset() {
 	*x = ClockStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2507,7 @@ func (x *ClockStatus) String() string {
 func (*ClockStatus) ProtoMessage() {}
 
 func (x *ClockStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[20]
+	mi := &file_kore_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2520,7 @@ func (x *ClockStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStatus.ProtoReflect.Descriptor instead.
 func (*ClockStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClockStatus) GetState() ClockStatus_State {
@@ -2347,7 +2557,7 @@ type ResourceUsage struct {
 
 func (x *ResourceUsage) Reset() {
 	*x = ResourceUsage{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2569,7 @@ func (x *ResourceUsage) String() string {
 func (*ResourceUsage) ProtoMessage() {}
 
 func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[21]
+	mi := &file_kore_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2582,7 @@ func (x *ResourceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceUsage.ProtoReflect.Descriptor instead.
 func (*ResourceUsage) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ResourceUsage) GetUsed() uint64 {
@@ -2458,7 +2668,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[22]
+	mi := &file_kore_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2680,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[22]
+	mi := &file_kore_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2693,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetPartition() uint32 {
@@ -2707,7 +2917,7 @@ type AlterClusterRequest_SetNodeState struct {
 
 func (x *AlterClusterRequest_SetNodeState) Reset() {
 	*x = AlterClusterRequest_SetNodeState{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[23]
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2929,7 @@ func (x *AlterClusterRequest_SetNodeState) String() string {
 func (*AlterClusterRequest_SetNodeState) ProtoMessage() {}
 
 func (x *AlterClusterRequest_SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[23]
+	mi := &file_kore_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2969,7 @@ type AlterClusterRequest_ChooseVoters struct {
 
 func (x *AlterClusterRequest_ChooseVoters) Reset() {
 	*x = AlterClusterRequest_ChooseVoters{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[24]
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2981,7 @@ func (x *AlterClusterRequest_ChooseVoters) String() string {
 func (*AlterClusterRequest_ChooseVoters) ProtoMessage() {}
 
 func (x *AlterClusterRequest_ChooseVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[24]
+	mi := &file_kore_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +3013,7 @@ type AlterClusterRequest_DeclareLost struct {
 
 func (x *AlterClusterRequest_DeclareLost) Reset() {
 	*x = AlterClusterRequest_DeclareLost{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	mi := &file_kore_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +3025,7 @@ func (x *AlterClusterRequest_DeclareLost) String() string {
 func (*AlterClusterRequest_DeclareLost) ProtoMessage() {}
 
 func (x *AlterClusterRequest_DeclareLost) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[25]
+	mi := &file_kore_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +3063,7 @@ type AlterClusterRequest_CreateStream struct {
 
 func (x *AlterClusterRequest_CreateStream) Reset() {
 	*x = AlterClusterRequest_CreateStream{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	mi := &file_kore_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3075,7 @@ func (x *AlterClusterRequest_CreateStream) String() string {
 func (*AlterClusterRequest_CreateStream) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[26]
+	mi := &file_kore_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3138,7 @@ type AlterClusterRequest_AlterStream struct {
 
 func (x *AlterClusterRequest_AlterStream) Reset() {
 	*x = AlterClusterRequest_AlterStream{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[27]
+	mi := &file_kore_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3150,7 @@ func (x *AlterClusterRequest_AlterStream) String() string {
 func (*AlterClusterRequest_AlterStream) ProtoMessage() {}
 
 func (x *AlterClusterRequest_AlterStream) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[27]
+	mi := &file_kore_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3213,7 @@ type AlterClusterRequest_DropTopic struct {
 
 func (x *AlterClusterRequest_DropTopic) Reset() {
 	*x = AlterClusterRequest_DropTopic{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[28]
+	mi := &file_kore_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3225,7 @@ func (x *AlterClusterRequest_DropTopic) String() string {
 func (*AlterClusterRequest_DropTopic) ProtoMessage() {}
 
 func (x *AlterClusterRequest_DropTopic) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[28]
+	mi := &file_kore_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3270,7 @@ type AlterClusterRequest_CreateTableWithChanges struct {
 
 func (x *AlterClusterRequest_CreateTableWithChanges) Reset() {
 	*x = AlterClusterRequest_CreateTableWithChanges{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[29]
+	mi := &file_kore_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3282,7 @@ func (x *AlterClusterRequest_CreateTableWithChanges) String() string {
 func (*AlterClusterRequest_CreateTableWithChanges) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateTableWithChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[29]
+	mi := &file_kore_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3332,7 @@ type AlterClusterRequest_CreateOrderedTable struct {
 
 func (x *AlterClusterRequest_CreateOrderedTable) Reset() {
 	*x = AlterClusterRequest_CreateOrderedTable{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[30]
+	mi := &file_kore_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3344,7 @@ func (x *AlterClusterRequest_CreateOrderedTable) String() string {
 func (*AlterClusterRequest_CreateOrderedTable) ProtoMessage() {}
 
 func (x *AlterClusterRequest_CreateOrderedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[30]
+	mi := &file_kore_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,6 +3381,111 @@ func (x *AlterClusterRequest_CreateOrderedTable) GetRetention() *Retention {
 	return nil
 }
 
+// Defines a secondary index. The response does not wait until it is built.
+type AlterClusterRequest_CreateIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Index         *Index                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlterClusterRequest_CreateIndex) Reset() {
+	*x = AlterClusterRequest_CreateIndex{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterClusterRequest_CreateIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterClusterRequest_CreateIndex) ProtoMessage() {}
+
+func (x *AlterClusterRequest_CreateIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterClusterRequest_CreateIndex.ProtoReflect.Descriptor instead.
+func (*AlterClusterRequest_CreateIndex) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 8}
+}
+
+func (x *AlterClusterRequest_CreateIndex) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *AlterClusterRequest_CreateIndex) GetIndex() *Index {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+type AlterClusterRequest_DropIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlterClusterRequest_DropIndex) Reset() {
+	*x = AlterClusterRequest_DropIndex{}
+	mi := &file_kore_v1_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterClusterRequest_DropIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterClusterRequest_DropIndex) ProtoMessage() {}
+
+func (x *AlterClusterRequest_DropIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_kore_v1_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterClusterRequest_DropIndex.ProtoReflect.Descriptor instead.
+func (*AlterClusterRequest_DropIndex) Descriptor() ([]byte, []int) {
+	return file_kore_v1_cluster_proto_rawDescGZIP(), []int{0, 9}
+}
+
+func (x *AlterClusterRequest_DropIndex) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *AlterClusterRequest_DropIndex) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type TopicConfigs_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3181,7 +3496,7 @@ type TopicConfigs_Entry struct {
 
 func (x *TopicConfigs_Entry) Reset() {
 	*x = TopicConfigs_Entry{}
-	mi := &file_kore_v1_cluster_proto_msgTypes[31]
+	mi := &file_kore_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3508,7 @@ func (x *TopicConfigs_Entry) String() string {
 func (*TopicConfigs_Entry) ProtoMessage() {}
 
 func (x *TopicConfigs_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_kore_v1_cluster_proto_msgTypes[31]
+	mi := &file_kore_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3542,7 @@ var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/user.proto\"\xfa\x0f\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/scan.proto\x1a\x12kore/v1/user.proto\"\x94\x12\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
 	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
@@ -3243,6 +3558,9 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	" \x01(\v2\r.kore.v1.UnitH\x00R\abarrier\x12p\n" +
 	"\x19create_table_with_changes\x18\v \x01(\v23.kore.v1.AlterClusterRequest.CreateTableWithChangesH\x00R\x16createTableWithChanges\x12c\n" +
 	"\x14create_ordered_table\x18\f \x01(\v2/.kore.v1.AlterClusterRequest.CreateOrderedTableH\x00R\x12createOrderedTable\x12M\n" +
+	"\fcreate_index\x18\r \x01(\v2(.kore.v1.AlterClusterRequest.CreateIndexH\x00R\vcreateIndex\x12G\n" +
+	"\n" +
+	"drop_index\x18\x0e \x01(\v2&.kore.v1.AlterClusterRequest.DropIndexH\x00R\tdropIndex\x12M\n" +
 	"\falter_stream\x18\x0f \x01(\v2(.kore.v1.AlterClusterRequest.AlterStreamH\x00R\valterStream\x12G\n" +
 	"\n" +
 	"drop_topic\x18\x10 \x01(\v2&.kore.v1.AlterClusterRequest.DropTopicH\x00R\tdropTopic\x123\n" +
@@ -3290,7 +3608,13 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1b\n" +
 	"\x06stream\x18\x02 \x01(\tH\x00R\x06stream\x88\x01\x01\x120\n" +
 	"\tretention\x18\x03 \x01(\v2\x12.kore.v1.RetentionR\tretentionB\t\n" +
-	"\a_streamB\b\n" +
+	"\a_stream\x1aI\n" +
+	"\vCreateIndex\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12$\n" +
+	"\x05index\x18\x02 \x01(\v2\x0e.kore.v1.IndexR\x05index\x1a5\n" +
+	"\tDropIndex\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04nameB\b\n" +
 	"\x06change\"|\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x19\n" +
@@ -3390,11 +3714,16 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\rR\rinitialVoters\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x12\x14\n" +
-	"\x05moves\x18\x04 \x01(\rR\x05moves\"I\n" +
+	"\x05moves\x18\x04 \x01(\rR\x05moves\"s\n" +
 	"\tTableInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x18\n" +
-	"\aordered\x18\x03 \x01(\bR\aordered\"Y\n" +
+	"\aordered\x18\x03 \x01(\bR\aordered\x12(\n" +
+	"\aindexes\x18\x04 \x03(\v2\x0e.kore.v1.IndexR\aindexes\"_\n" +
+	"\x05Index\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06fields\x18\x02 \x03(\tR\x06fields\x12*\n" +
+	"\x06filter\x18\x03 \x03(\v2\x12.kore.v1.PredicateR\x06filter\"Y\n" +
 	"\vPendingDrop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x05table\x18\x02 \x01(\rH\x00R\x05table\x12\x18\n" +
@@ -3438,11 +3767,21 @@ const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\alargest\x18( \x03(\v2\x17.kore.v1.CollectionSizeR\alargest\x12!\n" +
 	"\ffull_streams\x18) \x03(\rR\vfullStreams\x12+\n" +
 	"\x11uncounted_streams\x18* \x03(\rR\x10uncountedStreamsB\x19\n" +
-	"\x17_certificate_expires_ms\"\x8b\x01\n" +
+	"\x17_certificate_expires_ms\"\xc0\x01\n" +
 	"\tNodeSizes\x12+\n" +
 	"\x04held\x18\x01 \x03(\v2\x17.kore.v1.CollectionSizeR\x04held\x12)\n" +
 	"\x03led\x18\x02 \x03(\v2\x17.kore.v1.CollectionSizeR\x03led\x12&\n" +
-	"\x0fled_raft_groups\x18\x03 \x03(\rR\rledRaftGroups\"Q\n" +
+	"\x0fled_raft_groups\x18\x03 \x03(\rR\rledRaftGroups\x123\n" +
+	"\vled_indexes\x18\x04 \x03(\v2\x12.kore.v1.IndexSizeR\n" +
+	"ledIndexes\"\xbb\x01\n" +
+	"\tIndexSize\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\rR\x05table\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\x04R\x04rows\x12!\n" +
+	"\ffiltered_out\x18\x04 \x01(\x04R\vfilteredOut\x12\x19\n" +
+	"\bleft_out\x18\x05 \x01(\x04R\aleftOut\x12\x1c\n" +
+	"\tunvisited\x18\x06 \x01(\x04R\tunvisited\x12\x14\n" +
+	"\x05bytes\x18\a \x01(\x04R\x05bytes\"Q\n" +
 	"\x0eCollectionSize\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x19\n" +
 	"\bis_table\x18\x02 \x01(\bR\aisTable\x12\x14\n" +
@@ -3552,7 +3891,7 @@ func file_kore_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_kore_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_kore_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_kore_v1_cluster_proto_goTypes = []any{
 	(NodeState)(0),                                     // 0: kore.v1.NodeState
 	(Slowness_Bottleneck)(0),                           // 1: kore.v1.Slowness.Bottleneck
@@ -3570,82 +3909,93 @@ var file_kore_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                                     // 13: kore.v1.Member
 	(*Placement)(nil),                                  // 14: kore.v1.Placement
 	(*TableInfo)(nil),                                  // 15: kore.v1.TableInfo
-	(*PendingDrop)(nil),                                // 16: kore.v1.PendingDrop
-	(*StreamInfo)(nil),                                 // 17: kore.v1.StreamInfo
-	(*NodeStatus)(nil),                                 // 18: kore.v1.NodeStatus
-	(*NodeSizes)(nil),                                  // 19: kore.v1.NodeSizes
-	(*CollectionSize)(nil),                             // 20: kore.v1.CollectionSize
-	(*TierStatus)(nil),                                 // 21: kore.v1.TierStatus
-	(*Slowness)(nil),                                   // 22: kore.v1.Slowness
-	(*ClockStatus)(nil),                                // 23: kore.v1.ClockStatus
-	(*ResourceUsage)(nil),                              // 24: kore.v1.ResourceUsage
-	(*ReplicaStatus)(nil),                              // 25: kore.v1.ReplicaStatus
-	(*AlterClusterRequest_SetNodeState)(nil),           // 26: kore.v1.AlterClusterRequest.SetNodeState
-	(*AlterClusterRequest_ChooseVoters)(nil),           // 27: kore.v1.AlterClusterRequest.ChooseVoters
-	(*AlterClusterRequest_DeclareLost)(nil),            // 28: kore.v1.AlterClusterRequest.DeclareLost
-	(*AlterClusterRequest_CreateStream)(nil),           // 29: kore.v1.AlterClusterRequest.CreateStream
-	(*AlterClusterRequest_AlterStream)(nil),            // 30: kore.v1.AlterClusterRequest.AlterStream
-	(*AlterClusterRequest_DropTopic)(nil),              // 31: kore.v1.AlterClusterRequest.DropTopic
-	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 32: kore.v1.AlterClusterRequest.CreateTableWithChanges
-	(*AlterClusterRequest_CreateOrderedTable)(nil),     // 33: kore.v1.AlterClusterRequest.CreateOrderedTable
-	(*TopicConfigs_Entry)(nil),                         // 34: kore.v1.TopicConfigs.Entry
-	(*CallOptions)(nil),                                // 35: kore.v1.CallOptions
-	(*Unit)(nil),                                       // 36: kore.v1.Unit
-	(*AlterUser)(nil),                                  // 37: kore.v1.AlterUser
-	(*RecoveryStatus)(nil),                             // 38: kore.v1.RecoveryStatus
+	(*Index)(nil),                                      // 16: kore.v1.Index
+	(*PendingDrop)(nil),                                // 17: kore.v1.PendingDrop
+	(*StreamInfo)(nil),                                 // 18: kore.v1.StreamInfo
+	(*NodeStatus)(nil),                                 // 19: kore.v1.NodeStatus
+	(*NodeSizes)(nil),                                  // 20: kore.v1.NodeSizes
+	(*IndexSize)(nil),                                  // 21: kore.v1.IndexSize
+	(*CollectionSize)(nil),                             // 22: kore.v1.CollectionSize
+	(*TierStatus)(nil),                                 // 23: kore.v1.TierStatus
+	(*Slowness)(nil),                                   // 24: kore.v1.Slowness
+	(*ClockStatus)(nil),                                // 25: kore.v1.ClockStatus
+	(*ResourceUsage)(nil),                              // 26: kore.v1.ResourceUsage
+	(*ReplicaStatus)(nil),                              // 27: kore.v1.ReplicaStatus
+	(*AlterClusterRequest_SetNodeState)(nil),           // 28: kore.v1.AlterClusterRequest.SetNodeState
+	(*AlterClusterRequest_ChooseVoters)(nil),           // 29: kore.v1.AlterClusterRequest.ChooseVoters
+	(*AlterClusterRequest_DeclareLost)(nil),            // 30: kore.v1.AlterClusterRequest.DeclareLost
+	(*AlterClusterRequest_CreateStream)(nil),           // 31: kore.v1.AlterClusterRequest.CreateStream
+	(*AlterClusterRequest_AlterStream)(nil),            // 32: kore.v1.AlterClusterRequest.AlterStream
+	(*AlterClusterRequest_DropTopic)(nil),              // 33: kore.v1.AlterClusterRequest.DropTopic
+	(*AlterClusterRequest_CreateTableWithChanges)(nil), // 34: kore.v1.AlterClusterRequest.CreateTableWithChanges
+	(*AlterClusterRequest_CreateOrderedTable)(nil),     // 35: kore.v1.AlterClusterRequest.CreateOrderedTable
+	(*AlterClusterRequest_CreateIndex)(nil),            // 36: kore.v1.AlterClusterRequest.CreateIndex
+	(*AlterClusterRequest_DropIndex)(nil),              // 37: kore.v1.AlterClusterRequest.DropIndex
+	(*TopicConfigs_Entry)(nil),                         // 38: kore.v1.TopicConfigs.Entry
+	(*CallOptions)(nil),                                // 39: kore.v1.CallOptions
+	(*Unit)(nil),                                       // 40: kore.v1.Unit
+	(*AlterUser)(nil),                                  // 41: kore.v1.AlterUser
+	(*Predicate)(nil),                                  // 42: kore.v1.Predicate
+	(*RecoveryStatus)(nil),                             // 43: kore.v1.RecoveryStatus
 }
 var file_kore_v1_cluster_proto_depIdxs = []int32{
-	35, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
-	29, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
-	26, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
-	27, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
-	36, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
-	32, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
-	33, // 6: kore.v1.AlterClusterRequest.create_ordered_table:type_name -> kore.v1.AlterClusterRequest.CreateOrderedTable
-	30, // 7: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
-	31, // 8: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
-	37, // 9: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
-	28, // 10: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
-	36, // 11: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
-	5,  // 12: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
-	34, // 13: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
-	11, // 14: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
-	10, // 15: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
-	10, // 16: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
-	12, // 17: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
-	13, // 18: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
-	14, // 19: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
-	14, // 20: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
-	15, // 21: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
-	17, // 22: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
-	16, // 23: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
-	0,  // 24: kore.v1.Member.state:type_name -> kore.v1.NodeState
-	4,  // 25: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
-	6,  // 26: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
-	25, // 27: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
-	24, // 28: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
-	24, // 29: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
-	22, // 30: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
-	23, // 31: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
-	21, // 32: kore.v1.NodeStatus.tier:type_name -> kore.v1.TierStatus
-	20, // 33: kore.v1.NodeStatus.largest:type_name -> kore.v1.CollectionSize
-	20, // 34: kore.v1.NodeSizes.held:type_name -> kore.v1.CollectionSize
-	20, // 35: kore.v1.NodeSizes.led:type_name -> kore.v1.CollectionSize
-	1,  // 36: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
-	2,  // 37: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
-	38, // 38: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
-	0,  // 39: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
-	4,  // 40: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
-	6,  // 41: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 42: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
-	6,  // 43: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
-	4,  // 44: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
-	4,  // 45: kore.v1.AlterClusterRequest.CreateOrderedTable.retention:type_name -> kore.v1.Retention
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	39, // 0: kore.v1.AlterClusterRequest.options:type_name -> kore.v1.CallOptions
+	31, // 1: kore.v1.AlterClusterRequest.create_stream:type_name -> kore.v1.AlterClusterRequest.CreateStream
+	28, // 2: kore.v1.AlterClusterRequest.set_node_state:type_name -> kore.v1.AlterClusterRequest.SetNodeState
+	29, // 3: kore.v1.AlterClusterRequest.choose_voters:type_name -> kore.v1.AlterClusterRequest.ChooseVoters
+	40, // 4: kore.v1.AlterClusterRequest.barrier:type_name -> kore.v1.Unit
+	34, // 5: kore.v1.AlterClusterRequest.create_table_with_changes:type_name -> kore.v1.AlterClusterRequest.CreateTableWithChanges
+	35, // 6: kore.v1.AlterClusterRequest.create_ordered_table:type_name -> kore.v1.AlterClusterRequest.CreateOrderedTable
+	36, // 7: kore.v1.AlterClusterRequest.create_index:type_name -> kore.v1.AlterClusterRequest.CreateIndex
+	37, // 8: kore.v1.AlterClusterRequest.drop_index:type_name -> kore.v1.AlterClusterRequest.DropIndex
+	32, // 9: kore.v1.AlterClusterRequest.alter_stream:type_name -> kore.v1.AlterClusterRequest.AlterStream
+	33, // 10: kore.v1.AlterClusterRequest.drop_topic:type_name -> kore.v1.AlterClusterRequest.DropTopic
+	41, // 11: kore.v1.AlterClusterRequest.alter_user:type_name -> kore.v1.AlterUser
+	30, // 12: kore.v1.AlterClusterRequest.declare_lost:type_name -> kore.v1.AlterClusterRequest.DeclareLost
+	40, // 13: kore.v1.AlterClusterRequest.clear_torn_batches:type_name -> kore.v1.Unit
+	5,  // 14: kore.v1.Retention.compaction:type_name -> kore.v1.Compaction
+	38, // 15: kore.v1.TopicConfigs.entries:type_name -> kore.v1.TopicConfigs.Entry
+	11, // 16: kore.v1.ClusterDescription.map:type_name -> kore.v1.ClusterMap
+	10, // 17: kore.v1.ClusterDescription.leaders:type_name -> kore.v1.Leadership
+	10, // 18: kore.v1.LeaderUpdates.leaders:type_name -> kore.v1.Leadership
+	12, // 19: kore.v1.ClusterMap.settings:type_name -> kore.v1.ClusterSettings
+	13, // 20: kore.v1.ClusterMap.members:type_name -> kore.v1.Member
+	14, // 21: kore.v1.ClusterMap.control:type_name -> kore.v1.Placement
+	14, // 22: kore.v1.ClusterMap.partitions:type_name -> kore.v1.Placement
+	15, // 23: kore.v1.ClusterMap.tables:type_name -> kore.v1.TableInfo
+	18, // 24: kore.v1.ClusterMap.streams:type_name -> kore.v1.StreamInfo
+	17, // 25: kore.v1.ClusterMap.dropping:type_name -> kore.v1.PendingDrop
+	0,  // 26: kore.v1.Member.state:type_name -> kore.v1.NodeState
+	16, // 27: kore.v1.TableInfo.indexes:type_name -> kore.v1.Index
+	42, // 28: kore.v1.Index.filter:type_name -> kore.v1.Predicate
+	4,  // 29: kore.v1.StreamInfo.retention:type_name -> kore.v1.Retention
+	6,  // 30: kore.v1.StreamInfo.configs:type_name -> kore.v1.TopicConfigs
+	27, // 31: kore.v1.NodeStatus.replicas:type_name -> kore.v1.ReplicaStatus
+	26, // 32: kore.v1.NodeStatus.memory:type_name -> kore.v1.ResourceUsage
+	26, // 33: kore.v1.NodeStatus.disk:type_name -> kore.v1.ResourceUsage
+	24, // 34: kore.v1.NodeStatus.slowness:type_name -> kore.v1.Slowness
+	25, // 35: kore.v1.NodeStatus.clocks:type_name -> kore.v1.ClockStatus
+	23, // 36: kore.v1.NodeStatus.tier:type_name -> kore.v1.TierStatus
+	22, // 37: kore.v1.NodeStatus.largest:type_name -> kore.v1.CollectionSize
+	22, // 38: kore.v1.NodeSizes.held:type_name -> kore.v1.CollectionSize
+	22, // 39: kore.v1.NodeSizes.led:type_name -> kore.v1.CollectionSize
+	21, // 40: kore.v1.NodeSizes.led_indexes:type_name -> kore.v1.IndexSize
+	1,  // 41: kore.v1.Slowness.bottleneck:type_name -> kore.v1.Slowness.Bottleneck
+	2,  // 42: kore.v1.ClockStatus.state:type_name -> kore.v1.ClockStatus.State
+	43, // 43: kore.v1.ReplicaStatus.recovery:type_name -> kore.v1.RecoveryStatus
+	0,  // 44: kore.v1.AlterClusterRequest.SetNodeState.state:type_name -> kore.v1.NodeState
+	4,  // 45: kore.v1.AlterClusterRequest.CreateStream.retention:type_name -> kore.v1.Retention
+	6,  // 46: kore.v1.AlterClusterRequest.CreateStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 47: kore.v1.AlterClusterRequest.AlterStream.retention:type_name -> kore.v1.Retention
+	6,  // 48: kore.v1.AlterClusterRequest.AlterStream.configs:type_name -> kore.v1.TopicConfigs
+	4,  // 49: kore.v1.AlterClusterRequest.CreateTableWithChanges.retention:type_name -> kore.v1.Retention
+	4,  // 50: kore.v1.AlterClusterRequest.CreateOrderedTable.retention:type_name -> kore.v1.Retention
+	16, // 51: kore.v1.AlterClusterRequest.CreateIndex.index:type_name -> kore.v1.Index
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_kore_v1_cluster_proto_init() }
@@ -3656,6 +4006,7 @@ func file_kore_v1_cluster_proto_init() {
 	file_kore_v1_batch_proto_init()
 	file_kore_v1_options_proto_init()
 	file_kore_v1_recovery_proto_init()
+	file_kore_v1_scan_proto_init()
 	file_kore_v1_user_proto_init()
 	file_kore_v1_cluster_proto_msgTypes[0].OneofWrappers = []any{
 		(*AlterClusterRequest_CreateTable)(nil),
@@ -3667,6 +4018,8 @@ func file_kore_v1_cluster_proto_init() {
 		(*AlterClusterRequest_Barrier)(nil),
 		(*AlterClusterRequest_CreateTableWithChanges_)(nil),
 		(*AlterClusterRequest_CreateOrderedTable_)(nil),
+		(*AlterClusterRequest_CreateIndex_)(nil),
+		(*AlterClusterRequest_DropIndex_)(nil),
 		(*AlterClusterRequest_AlterStream_)(nil),
 		(*AlterClusterRequest_DropTopic_)(nil),
 		(*AlterClusterRequest_AlterUser)(nil),
@@ -3681,23 +4034,23 @@ func file_kore_v1_cluster_proto_init() {
 	file_kore_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_kore_v1_cluster_proto_msgTypes[10].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{
+	file_kore_v1_cluster_proto_msgTypes[14].OneofWrappers = []any{
 		(*PendingDrop_Table)(nil),
 		(*PendingDrop_Stream)(nil),
 	}
-	file_kore_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[22].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[27].OneofWrappers = []any{}
-	file_kore_v1_cluster_proto_msgTypes[30].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[24].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[28].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
+	file_kore_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kore_v1_cluster_proto_rawDesc), len(file_kore_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

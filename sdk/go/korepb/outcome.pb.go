@@ -1600,6 +1600,8 @@ type NotAttempted_Unavailable struct {
 	// Not empty if a read failed because the replicas that were asked lack the events at its offset.
 	// It says so, and what an operator can do, for people. Another replica may still have them.
 	EventsMissing string `protobuf:"bytes,3,opt,name=events_missing,json=eventsMissing,proto3" json:"events_missing,omitempty"`
+	// Not empty if a look-up was refused because its index is not yet whole. It says so, for people.
+	IndexBuilding string `protobuf:"bytes,4,opt,name=index_building,json=indexBuilding,proto3" json:"index_building,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1651,6 +1653,13 @@ func (x *NotAttempted_Unavailable) GetClocksInDoubt() string {
 func (x *NotAttempted_Unavailable) GetEventsMissing() string {
 	if x != nil {
 		return x.EventsMissing
+	}
+	return ""
+}
+
+func (x *NotAttempted_Unavailable) GetIndexBuilding() string {
+	if x != nil {
+		return x.IndexBuilding
 	}
 	return ""
 }
@@ -2100,7 +2109,7 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"\vOffsetMoved\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\x04R\x05foundB\b\n" +
-	"\x06reason\"\x99\a\n" +
+	"\x06reason\"\xc0\a\n" +
 	"\fNotAttempted\x12@\n" +
 	"\n" +
 	"not_leader\x18\x01 \x01(\v2\x1f.kore.v1.NotAttempted.NotLeaderH\x00R\tnotLeader\x120\n" +
@@ -2118,11 +2127,12 @@ const file_kore_v1_outcome_proto_rawDesc = "" +
 	"_partitionB\t\n" +
 	"\a_leader\x1a,\n" +
 	"\x04Busy\x12$\n" +
-	"\x0eretry_after_ms\x18\x01 \x01(\x04R\fretryAfterMs\x1a\x8d\x01\n" +
+	"\x0eretry_after_ms\x18\x01 \x01(\x04R\fretryAfterMs\x1a\xb4\x01\n" +
 	"\vUnavailable\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12&\n" +
 	"\x0fclocks_in_doubt\x18\x02 \x01(\tR\rclocksInDoubt\x12%\n" +
-	"\x0eevents_missing\x18\x03 \x01(\tR\reventsMissingB\f\n" +
+	"\x0eevents_missing\x18\x03 \x01(\tR\reventsMissing\x12%\n" +
+	"\x0eindex_building\x18\x04 \x01(\tR\rindexBuildingB\f\n" +
 	"\n" +
 	"_partition\x1a\xd2\x01\n" +
 	"\tNearLimit\x12\x12\n" +

@@ -399,6 +399,8 @@ type Query struct {
 	Sums []string `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty"`
 	// The secondary index that finds the rows. The node derives its range from `filter`. Pages are
 	// `merged`, and in the index's order, or against it with `reverse`.
+	// With `new_snapshot` each page is of one instant, but no snapshot is kept. So send the same request
+	// again with the page's `cursor` or `continuation`. `partition` may be any, and only chooses the node.
 	Index         string `protobuf:"bytes,4,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -672,7 +674,9 @@ type ScanPage struct {
 	// none. A page that is not `merged` has those of its own rows.
 	Totals *Totals `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
 	// Discard the totals of this Raft group's earlier pages. It is never set on a `merged` page.
-	Restarted     bool `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	Restarted bool `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// Only for the node that merges a look-up from the pages of the Raft groups.
+	IndexStamp    []byte `protobuf:"bytes,20,opt,name=index_stamp,json=indexStamp,proto3" json:"index_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +786,13 @@ func (x *ScanPage) GetRestarted() bool {
 		return x.Restarted
 	}
 	return false
+}
+
+func (x *ScanPage) GetIndexStamp() []byte {
+	if x != nil {
+		return x.IndexStamp
+	}
+	return nil
 }
 
 // A row with its key.
@@ -912,7 +923,7 @@ const file_kore_v1_scan_proto_rawDesc = "" +
 	"\x04sums\x18\x03 \x03(\v2\f.kore.v1.SumR\x04sums\"6\n" +
 	"\x03Sum\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\tR\x05total\x12\x19\n" +
-	"\bleft_out\x18\x02 \x01(\x04R\aleftOut\"\xf5\x02\n" +
+	"\bleft_out\x18\x02 \x01(\x04R\aleftOut\"\x96\x03\n" +
 	"\bScanPage\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.kore.v1.ScannedRowR\x04rows\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12!\n" +
@@ -925,7 +936,9 @@ const file_kore_v1_scan_proto_rawDesc = "" +
 	"\fcontinuation\x18\t \x01(\tR\fcontinuation\x12'\n" +
 	"\x06totals\x18\n" +
 	" \x01(\v2\x0f.kore.v1.TotalsR\x06totals\x12\x1c\n" +
-	"\trestarted\x18\v \x01(\bR\trestartedB\v\n" +
+	"\trestarted\x18\v \x01(\bR\trestarted\x12\x1f\n" +
+	"\vindex_stamp\x18\x14 \x01(\fR\n" +
+	"indexStampB\v\n" +
 	"\t_snapshot\"\x95\x01\n" +
 	"\n" +
 	"ScannedRow\x12\x10\n" +

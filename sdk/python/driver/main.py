@@ -107,15 +107,25 @@ class Driver:
             case "cancel":
                 return receipt_json(await result(client.cancel(id_from(it["id"]))))
             case "scan":
-                entries = await result(client.scan(it["table"], it["prefix"], where=it["where"], select=it["select"]))
+                query = {name: it[name] for name in ("where", "select", "index")}
+                entries = await result(client.scan(it["table"], it["prefix"], **query))
                 return {"rows": [{"key": text(key.name), "value": text(row.value)} for key, row, _ in entries]}
             case "totals":
                 rows, left_out, sums = await result(client.totals(it["table"], where=it["where"], sums=it["sums"]))
                 return {"rows": rows, "left_out": left_out, "sums": [[str(total), left] for total, left in sums]}
+            case "create_index":
+                await result(client.create_index(it["table"], it["index"], on=it["select"], where=it["where"]))
+            case "drop_index":
+                await result(client.drop_index(it["table"], it["index"]))
             case "create_ordered_table":
                 await result(client.create_table(it["table"], ordered=True))
             case "page_back":
-                bounds = {"from_key": it["from"], "to_key": it["to"]}
+                bounds = {
+                    "from_key": it["from"],
+                    "to_key": it["to"] or None,
+                    "where": it["where"],
+                    "index": it["index"],
+                }
                 page = await result(
                     client.scan_page(it["table"], limit=it["limit"], cursor=it["cursor"], reverse=True, **bounds)
                 )

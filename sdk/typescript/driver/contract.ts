@@ -11,7 +11,7 @@ export function parseJson(text: string): Json {
   return parse(
     text,
     (_, value) => value ?? undefined,
-    (digits) => (Number.isSafeInteger(Number(digits)) ? Number(digits) : BigInt(digits)),
+    (digits) => (Number.isSafeInteger(Number(digits)) || digits.includes(".") ? Number(digits) : BigInt(digits)),
   );
 }
 

@@ -22,6 +22,8 @@ const readers = new Map<string, Tail | Consumer>();
 async function handle(client: Client, it: Json): Promise<Json> {
   const reader = readers.get(it.reader) as Tail | Consumer;
   const consumer = reader as Consumer;
+  // The parser drops each null.
+  it.where &&= it.where.map(([path, comparison, value = null]: Json) => [path, comparison, value]);
   switch (it.op) {
     case "get":
       return { row: rowJson(await client.get(keyFrom(it.key))) };
@@ -77,12 +79,17 @@ async function handle(client: Client, it: Json): Promise<Json> {
       const { rows, leftOut, sums } = await client.totals(it.table, it);
       return { rows, left_out: leftOut, sums: sums.map((sum) => [sum.total, sum.leftOut]) };
     }
+    case "create_index":
+      await client.createIndex(it.table, it.index, { on: it.select, where: it.where });
+      return {};
+    case "drop_index":
+      await client.dropIndex(it.table, it.index);
+      return {};
     case "create_ordered_table":
       await client.createTable(it.table, { ordered: true });
       return {};
     case "page_back": {
-      const { from, to, limit, cursor } = it;
-      const page = await client.scanPage(it.table, { from, to, limit, cursor, reverse: true });
+      const page = await client.scanPage(it.table, { ...it, to: it.to || undefined, limit: it.limit, reverse: true });
       const rows = page.entries.map(({ key, row }) => ({ key: key.name.toString(), value: row.value.toString() }));
       return { rows, cursor: page.cursor ?? "" };
     }

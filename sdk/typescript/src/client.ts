@@ -14,10 +14,18 @@ import { expected, hasReason, isOutage, NotAttemptedError } from "./errors.js";
 import * as pb from "./messages.js";
 import { Monitor } from "./monitor.js";
 import { type Handler, Processor } from "./processor.js";
-import { type Totals, totalsOf } from "./query.js";
+import { type Predicate, predicateMessages, type Totals, totalsOf } from "./query.js";
 import { type CommitOptions, Requests } from "./requests.js";
 import { Router } from "./router.js";
-import { entriesOf, type FilterOptions, type Page, type RowOptions, type ScanOptions, scanMessage, scanPages } from "./scan.js";
+import {
+  entriesOf,
+  type FilterOptions,
+  type Page,
+  type RowOptions,
+  type ScanOptions,
+  scanMessage,
+  scanPages,
+} from "./scan.js";
 import { describeAny } from "./seeds.js";
 import { resolveEnds, Tail } from "./tail.js";
 import { type Decide, update } from "./update.js";
@@ -174,7 +182,7 @@ export class Client {
       result.entries.push(...entriesOf(table, page));
       result.cursor = page.continuation || undefined;
       scan.limit = limit - result.entries.length;
-      if (scan.limit <= 0) break;
+      if (scan.limit <= 0 || options.index) break;
     }
     return result;
   }
@@ -288,6 +296,20 @@ export class Client {
     const { partitions, retentionMs = WEEK_MS, retentionBytes, ifAbsent } = options;
     const retention = { ageMs: toMillis(retentionMs), bytes: ifGiven(retentionBytes, toUnsigned) };
     await this.#alter({ createStream: { name, partitions, retention } }, ifAbsent);
+  }
+
+  /** Defines a secondary index on the fields at these JSON Pointers. Look-ups wait until it is built. */
+  createIndex(
+    table: string,
+    name: string,
+    { on, where = [], ifAbsent }: { on: readonly string[]; where?: readonly Predicate[]; ifAbsent?: boolean },
+  ): Promise<void> {
+    const index = { name, fields: [...on], filter: predicateMessages(where) };
+    return this.#alter({ createIndex: { table, index } }, ifAbsent);
+  }
+
+  dropIndex(table: string, name: string): Promise<void> {
+    return this.#alter({ dropIndex: { table, name } });
   }
 
   dropTable(name: string): Promise<void> {

@@ -35,10 +35,12 @@ export interface FilterOptions extends ScanOptions {
 export interface RowOptions extends FilterOptions {
   /** Replaces each value by a JSON object with only the fields at these JSON Pointers. */
   select?: readonly string[];
+  /** The secondary index that finds the rows of `where`. They are then in its order, and only each page is of one instant. */
+  index?: string;
   keysOnly?: boolean;
 }
 
-/** Some rows, in key order. */
+/** Some rows, in key order or in that of an index. A page of an index may be short though it is not the last. */
 export interface Page {
   entries: Entry[];
   /** Where the next page begins, or `undefined` after the last. It is safe in a URL. */
@@ -48,7 +50,7 @@ export interface Page {
 export function scanMessage(table: string, options: RowOptions): pb.Scan {
   const { prefix = "", from = "", reverse = false, live, leaseMs = 0 } = options;
   checkRange(0, { leaseMs });
-  const { where = [], select = [], keysOnly } = options;
+  const { where = [], select = [], index = "", keysOnly } = options;
   const { DETAIL_ROWS, DETAIL_KEYS, DETAIL_QUERY_ROWS, DETAIL_QUERY_KEYS } = pb.Scan_Detail;
   return pb.Scan.create({
     table,
@@ -60,9 +62,9 @@ export function scanMessage(table: string, options: RowOptions): pb.Scan {
     reverse,
     routingKey: copyOptionalBytes(options.routingKey),
     ...(!live && { newSnapshot: {}, leaseMs: Math.ceil(leaseMs) }),
-    ...(where.length + select.length > 0 && {
+    ...(where.length + select.length + index.length > 0 && {
       detail: keysOnly ? DETAIL_QUERY_KEYS : DETAIL_QUERY_ROWS,
-      query: { filter: predicateMessages(where), select: [...select] },
+      query: { filter: predicateMessages(where), select: [...select], index },
     }),
   });
 }
@@ -84,7 +86,7 @@ export async function* scanPages(requests: Requests, scan: pb.Scan): AsyncGenera
     scan.cursor = page.done ? Buffer.alloc(0) : page.cursor;
     scan.continuation = "";
     if (page.done) scan.partition = (page.merged ? last : scan.partition) + 1;
-    if (scan.newSnapshot && scan.partition <= last)
+    if (scan.newSnapshot && scan.partition <= last && !scan.query?.index)
       [scan.newSnapshot, scan.snapshot] = [undefined, expected(page.snapshot)];
     yield page;
   }

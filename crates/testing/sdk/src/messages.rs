@@ -86,11 +86,15 @@ pub enum Op {
     },
     Scan(Selection),
     Totals(Selection),
+    /// The index's fields are in `select`.
+    CreateIndex(Selection),
+    DropIndex(Selection),
     CreateOrderedTable {
         table: String,
     },
     PageBack {
-        table: String,
+        #[serde(flatten)]
+        of: Selection,
         from: String,
         to: String,
         limit: u32,
@@ -111,6 +115,7 @@ pub struct MemberOptions {
 
 /// The rows that a scan or its totals are of.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Selection {
     pub table: String,
     pub prefix: String,
@@ -118,6 +123,7 @@ pub struct Selection {
     pub r#where: Vec<(String, String, serde_json::Value)>,
     pub select: Vec<String>,
     pub sums: Vec<String>,
+    pub index: String,
 }
 
 impl Selection {

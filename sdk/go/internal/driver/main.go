@@ -26,6 +26,7 @@ type request struct {
 	Limit            int
 	Where            [][3]any
 	Select, Sums     []string
+	Index            string
 	Batch            contract.Batch
 	Reader           string
 	Table            string
@@ -50,7 +51,7 @@ type request struct {
 }
 
 func (r request) scan() kore.Scan {
-	scan := kore.Scan{Table: r.Table, Prefix: r.Prefix, Select: r.Select}
+	scan := kore.Scan{Table: r.Table, Prefix: r.Prefix, Select: r.Select, Index: r.Index}
 	for _, it := range r.Where {
 		scan.Where = append(scan.Where, kore.Predicate{Path: it[0].(string), Comparison: it[1].(string), Value: it[2]})
 	}
@@ -142,10 +143,15 @@ func (d *driver) serve(ctx context.Context, r request) (object, error) {
 			sums = append(sums, []any{it.Total.String(), it.LeftOut})
 		}
 		return object{"rows": totals.Rows, "left_out": totals.LeftOut, "sums": sums}, err
+	case "create_index":
+		return object{}, d.client.CreateIndex(ctx, r.Table, r.Index, r.Select, r.scan().Where...)
+	case "drop_index":
+		return object{}, d.client.DropIndex(ctx, r.Table, r.Index)
 	case "create_ordered_table":
 		return object{}, d.client.CreateOrderedTable(ctx, r.Table)
 	case "page_back":
-		scan, rows := kore.Scan{Table: r.Table, From: r.From, To: r.To, Reverse: true}, []object{}
+		scan, rows := r.scan(), []object{}
+		scan.From, scan.To, scan.Reverse = r.From, r.To, true
 		entries, cursor, err := d.client.ScanPage(ctx, scan, r.Limit, r.Cursor)
 		for _, entry := range entries {
 			rows = append(rows, object{"key": entry.Key.Name, "value": string(entry.Value)})

@@ -16,7 +16,7 @@ from ._config import Config, GroupConfig, RetryPolicy
 from ._consumer import AsyncConsumer
 from ._errors import KoreError, NotAttemptedError
 from ._loop_thread import LoopThread
-from ._scan import FilterOptions, KeyOptions, RowOptions, Totals, scan_message
+from ._scan import FilterOptions, KeyOptions, Predicate, RowOptions, Totals, scan_message
 from ._tail import AsyncTail
 from ._update import Update
 from ._values import (
@@ -200,6 +200,14 @@ class Client:
                 name, partitions=partitions, retention=retention, retention_bytes=retention_bytes, exist_ok=exist_ok
             )
         )
+
+    def create_index(
+        self, table: str, name: str, *, on: Sequence[str], where: Sequence[Predicate] = (), exist_ok: bool = False
+    ) -> None:
+        self._loop.run(self._client.create_index(table, name, on=on, where=where, exist_ok=exist_ok))
+
+    def drop_index(self, table: str, name: str) -> None:
+        self._loop.run(self._client.drop_index(table, name))
 
     def drop_table(self, name: str) -> None:
         self._loop.run(self._client.drop_table(name))

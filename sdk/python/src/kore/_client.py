@@ -18,7 +18,17 @@ from ._monitor import Monitor
 from ._processor import AsyncHandler, Processor
 from ._requests import Requests
 from ._router import Router
-from ._scan import FilterOptions, KeyOptions, RowOptions, Totals, entries_of, scan_message, totals_of
+from ._scan import (
+    FilterOptions,
+    KeyOptions,
+    Predicate,
+    RowOptions,
+    Totals,
+    entries_of,
+    predicate_messages,
+    scan_message,
+    totals_of,
+)
 from ._seeds import describe_any
 from ._session import log
 from ._tail import AsyncTail, resolve_ends
@@ -40,7 +50,7 @@ from ._values import (
 )
 from ._waiting import SILENCE_TIMEOUT
 from .v1.call_pb2 import Call
-from .v1.cluster_pb2 import AlterClusterRequest, Retention
+from .v1.cluster_pb2 import AlterClusterRequest, Index, Retention
 from .v1.scan_pb2 import Scan, ScanPage
 
 DEFAULT_RETENTION = 7 * 24 * 3600.0
@@ -171,7 +181,8 @@ class AsyncClient:
         row as it then is. It may show one write of a batch and not another, but it never expires.
 
         The nodes keep only the rows whose JSON values meet all of `where`. With `select`, each value is replaced by
-        a JSON object with only the fields at those JSON Pointers.
+        a JSON object with only the fields at those JSON Pointers. With `index`, that secondary index finds the rows.
+        They are then in its order, and only each page is of one instant.
         """
         async for entries in self._scan_entries(scan_message(table, prefix, **options)):
             for entry in entries:
@@ -180,7 +191,10 @@ class AsyncClient:
     async def scan_page(
         self, table: str, prefix: Data = b"", *, limit: int, cursor: str | None = None, **options: Unpack[RowOptions]
     ) -> Page:
-        """Returns up to `limit` rows in key order. To go on, pass the same arguments and the page's cursor."""
+        """Returns up to `limit` rows in key order. To go on, pass the same arguments and the page's cursor.
+
+        A page of an index is in its order, and may be short though it is not the last.
+        """
         if limit < 1:
             raise ValueError("a page's limit must be at least 1")
         entries: list[Entry] = []
@@ -192,7 +206,7 @@ class AsyncClient:
                 page = await anext(pages)
             entries += entries_of(table, page)
             scan.continuation = page.continuation
-            if page.done or len(entries) >= limit:
+            if page.done or len(entries) >= limit or scan.query.index:
                 return Page(entries, page.continuation or None)
 
     async def count(self, table: str, prefix: Data = b"", **options: Unpack[KeyOptions]) -> TableSize:
@@ -318,6 +332,17 @@ class AsyncClient:
         create = AlterClusterRequest.CreateStream(name=name, partitions=partitions, retention=kept)
         await self._alter(AlterClusterRequest(create_stream=create), exist_ok)
 
+    async def create_index(
+        self, table: str, name: str, *, on: Sequence[str], where: Sequence[Predicate] = (), exist_ok: bool = False
+    ) -> None:
+        """Defines a secondary index on the fields at these JSON Pointers. Look-ups wait until it is built."""
+        index = Index(name=name, fields=on, filter=predicate_messages(where))
+        create = AlterClusterRequest.CreateIndex(table=table, index=index)
+        await self._alter(AlterClusterRequest(create_index=create), exist_ok)
+
+    async def drop_index(self, table: str, name: str) -> None:
+        await self._alter(AlterClusterRequest(drop_index=AlterClusterRequest.DropIndex(table=table, name=name)))
+
     async def drop_table(self, name: str) -> None:
         await self._alter(AlterClusterRequest(drop_table=name))
 
@@ -356,7 +381,9 @@ class AsyncClient:
                 call.scan.cursor, is_done = response.scan.cursor, response.scan.done
                 if response.scan.HasField("snapshot"):
                     call.scan.snapshot = response.scan.snapshot
-                elif call.scan.HasField("new_snapshot") and not (is_done and partition == partitions[-1]):
+                elif call.scan.HasField("new_snapshot") and not (
+                    scan.query.index or (is_done and partition == partitions[-1])
+                ):
                     raise unexpected_response()
                 yield response.scan
             if response.scan.merged:

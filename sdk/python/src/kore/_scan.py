@@ -48,6 +48,7 @@ class FilterOptions(KeyOptions, total=False):
 
 class RowOptions(FilterOptions, total=False):
     select: Sequence[str]
+    index: str
     reverse: bool
     keys_only: bool
     lease: Duration | None
@@ -63,6 +64,7 @@ def scan_message(
     live: bool = False,
     where: Sequence[Predicate] = (),
     select: Sequence[str] = (),
+    index: str = "",
     reverse: bool = False,
     keys_only: bool = False,
     lease: Duration | None = None,
@@ -80,9 +82,10 @@ def scan_message(
     if not live:
         scan.new_snapshot.SetInParent()
         scan.lease_ms = 0 if lease is None else min(to_millis(lease), 2**31)
-    if where or select:
+    if where or select or index:
         scan.detail = Scan.DETAIL_QUERY_KEYS if keys_only else Scan.DETAIL_QUERY_ROWS
         scan.query.filter.extend(predicate_messages(where))
+        scan.query.index = index
         scan.query.select.extend(select)
     return scan
 

@@ -471,9 +471,9 @@ impl Cases<'_> {
 
         let mut cursor = String::new();
         for expected in rows[10..35].rchunks(10) {
-            let (table, from, to) = (table.clone(), "20".into(), "45".into());
+            let (of, from, to) = (Selection::new(&table, ""), "20".into(), "45".into());
             let page: Paged =
-                self.driver.ok(Op::PageBack { table, from, to, limit: 10, cursor }).await?;
+                self.driver.ok(Op::PageBack { of, from, to, limit: 10, cursor }).await?;
             ensure!(page.rows.iter().eq(expected.iter().rev()), "it gave {:?}", page.rows);
             cursor = page.cursor;
         }

@@ -1,9 +1,9 @@
-//! Filters, projections and sums. A library only passes them on, so these try each kind of literal.
+//! Filters, projections, sums and indexes. A library only passes them on, so these try each kind of literal.
 
 use anyhow::{Result, ensure};
 use kore_client::Client;
 use kore_model::{Batch, Key};
-use kore_sdk_tests::messages::{Op, Scanned, Selection, Summed};
+use kore_sdk_tests::messages::{Done, Op, Paged, Scanned, Selection, Summed};
 use serde_json::{Value, json};
 
 use crate::driver::Driver;
@@ -13,7 +13,7 @@ const ORDERS: u64 = 60;
 const ODD_NAME: &str = "a \"b\" \\ \n \u{1f4b3}";
 
 pub async fn run(driver: &Driver, admin: &Client, name: &str) -> Result<()> {
-    let table = format!("{name}.orders");
+    let table = format!("ordered.{name}.orders");
     admin.create_table(&*table).await?;
     let put = |batch: Batch, n| batch.put(Key::new(&*table, key(n)), order(n).to_string());
     let others = Batch::new().put(Key::new(&*table, "text"), "no JSON");
@@ -50,7 +50,37 @@ pub async fn run(driver: &Driver, admin: &Client, name: &str) -> Result<()> {
 
     let refused = driver.ask::<Scanned>(Op::Scan(matching(json!([["/a~2", "=", 1]]))?)).await?;
     ensure!(matches!(&refused, Err(it) if it.reason == "malformed"), "a bad path gave {refused:?}");
+
+    let index = |filter| anyhow::Ok(Selection { index: "recent".into(), ..matching(filter)? });
+    let select = vec!["/merchant".into(), "/number".into()];
+    let definition = Selection { select, ..index(json!([["/paid", "=", true]]))? };
+    let Done {} = driver.ok(Op::CreateIndex(definition.clone())).await?;
+    let of = index(json!([["/merchant", "=", "other"], ["/paid", "=", true]]))?;
+    let expected = Vec::from_iter((0..ORDERS).filter(|n| n % 3 != 0 && n % 2 == 0).map(key));
+    let Scanned { rows } = driver.ok(Op::Scan(of.clone())).await?;
+    ensure!(rows.iter().map(|it| &it.key).eq(&expected), "the index gave {rows:?}");
+    let paged = page_back(driver, &of).await?;
+    ensure!(paged.iter().rev().eq(&expected), "its pages had {paged:?}");
+
+    let Done {} = driver.ok(Op::DropIndex(definition)).await?;
+    let indexes = admin.indexes(None).await?;
+    ensure!(indexes.iter().all(|it| it.table != table), "the index outlives its drop");
     Ok(())
+}
+
+/// The keys of all the pages.
+async fn page_back(driver: &Driver, of: &Selection) -> Result<Vec<String>> {
+    let (mut keys, mut cursor) = (Vec::new(), String::new());
+    loop {
+        let (of, from, to) = (of.clone(), String::new(), String::new());
+        let page: Paged = driver.ok(Op::PageBack { of, from, to, limit: 7, cursor }).await?;
+        ensure!(page.rows.len() <= 7, "a page of 7 has {:?}", page.rows);
+        keys.extend(page.rows.into_iter().map(|it| it.key));
+        cursor = page.cursor;
+        if cursor.is_empty() {
+            return Ok(keys);
+        }
+    }
 }
 
 fn key(number: u64) -> String {

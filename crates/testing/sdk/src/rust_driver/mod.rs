@@ -14,7 +14,7 @@ use kore_client::{
     Client, CommitError, Committed, Consumer, ConsumerRecord, Error, Inspection, Start, Tail,
 };
 use kore_model::query::{Comparison, Predicate};
-use kore_model::{Batch, Offset, Scan, StreamPartition, UnknownOutcome};
+use kore_model::{Batch, IndexDefinition, Offset, Scan, StreamPartition, UnknownOutcome};
 use kore_sdk_tests::messages::{
     Done, End, Failure, FailureKind, Found, Generated, Op, Paged, Polled, Receipt, Request,
     Response, Scanned, Selection, Summed,
@@ -188,8 +188,19 @@ impl RustDriver {
                 client.create_ordered_table(table, None).await?;
                 json!(Done {})
             }
-            Op::PageBack { table, from, to, limit, cursor } => {
-                let scan = Scan::new(table).from_key(from).below_key(to).reversed();
+            Op::CreateIndex(it) => {
+                let filter = scan_of(&it)?.query.filter.into_iter();
+                let index = filter.fold(IndexDefinition::on(it.select), IndexDefinition::matching);
+                client.create_index(it.table, it.index, index).await?;
+                json!(Done {})
+            }
+            Op::DropIndex(it) => {
+                client.drop_index(it.table, it.index).await?;
+                json!(Done {})
+            }
+            Op::PageBack { of, from, to, limit, cursor } => {
+                let scan = scan_of(&of)?.from_key(from).reversed();
+                let scan = if to.is_empty() { scan } else { scan.below_key(to) };
                 let cursor = if cursor.is_empty() { Default::default() } else { cursor.parse()? };
                 let page = client.scan_page(&scan.with_limit(limit), cursor).await?;
                 let cursor = page.next.map(|it| it.to_string()).unwrap_or_default();
@@ -227,6 +238,7 @@ impl RustDriver {
 
 fn scan_of(selection: &Selection) -> Result<Scan> {
     let scan = Scan::new(&*selection.table).with_prefix(selection.prefix.clone());
+    let scan = if selection.index.is_empty() { scan } else { scan.using_index(&*selection.index) };
     selection.r#where.iter().try_fold(scan.selecting(&selection.select), |scan, (path, how, it)| {
         let comparison = Comparison::ALL.into_iter().find(|it| it.symbol() == how);
         let comparison = comparison.ok_or_else(|| anyhow::anyhow!("{how} is no comparison"))?;

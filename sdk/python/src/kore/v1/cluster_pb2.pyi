@@ -1,6 +1,7 @@
 from kore.v1 import batch_pb2 as _batch_pb2
 from kore.v1 import options_pb2 as _options_pb2
 from kore.v1 import recovery_pb2 as _recovery_pb2
+from kore.v1 import scan_pb2 as _scan_pb2
 from kore.v1 import user_pb2 as _user_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
@@ -22,7 +23,7 @@ NODE_STATE_REMOVING: NodeState
 NODE_STATE_RETIRED: NodeState
 
 class AlterClusterRequest(_message.Message):
-    __slots__ = ("change_id", "options", "create_table", "drop_table", "create_stream", "drop_stream", "set_node_state", "choose_voters", "barrier", "create_table_with_changes", "create_ordered_table", "alter_stream", "drop_topic", "alter_user", "trust_disks", "declare_lost", "clear_torn_batches", "raise_cluster_version")
+    __slots__ = ("change_id", "options", "create_table", "drop_table", "create_stream", "drop_stream", "set_node_state", "choose_voters", "barrier", "create_table_with_changes", "create_ordered_table", "create_index", "drop_index", "alter_stream", "drop_topic", "alter_user", "trust_disks", "declare_lost", "clear_torn_batches", "raise_cluster_version")
     class SetNodeState(_message.Message):
         __slots__ = ("node", "state")
         NODE_FIELD_NUMBER: _ClassVar[int]
@@ -89,6 +90,20 @@ class AlterClusterRequest(_message.Message):
         stream: str
         retention: Retention
         def __init__(self, table: _Optional[str] = ..., stream: _Optional[str] = ..., retention: _Optional[_Union[Retention, _Mapping]] = ...) -> None: ...
+    class CreateIndex(_message.Message):
+        __slots__ = ("table", "index")
+        TABLE_FIELD_NUMBER: _ClassVar[int]
+        INDEX_FIELD_NUMBER: _ClassVar[int]
+        table: str
+        index: Index
+        def __init__(self, table: _Optional[str] = ..., index: _Optional[_Union[Index, _Mapping]] = ...) -> None: ...
+    class DropIndex(_message.Message):
+        __slots__ = ("table", "name")
+        TABLE_FIELD_NUMBER: _ClassVar[int]
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        table: str
+        name: str
+        def __init__(self, table: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
     CHANGE_ID_FIELD_NUMBER: _ClassVar[int]
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     CREATE_TABLE_FIELD_NUMBER: _ClassVar[int]
@@ -100,6 +115,8 @@ class AlterClusterRequest(_message.Message):
     BARRIER_FIELD_NUMBER: _ClassVar[int]
     CREATE_TABLE_WITH_CHANGES_FIELD_NUMBER: _ClassVar[int]
     CREATE_ORDERED_TABLE_FIELD_NUMBER: _ClassVar[int]
+    CREATE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    DROP_INDEX_FIELD_NUMBER: _ClassVar[int]
     ALTER_STREAM_FIELD_NUMBER: _ClassVar[int]
     DROP_TOPIC_FIELD_NUMBER: _ClassVar[int]
     ALTER_USER_FIELD_NUMBER: _ClassVar[int]
@@ -118,6 +135,8 @@ class AlterClusterRequest(_message.Message):
     barrier: _batch_pb2.Unit
     create_table_with_changes: AlterClusterRequest.CreateTableWithChanges
     create_ordered_table: AlterClusterRequest.CreateOrderedTable
+    create_index: AlterClusterRequest.CreateIndex
+    drop_index: AlterClusterRequest.DropIndex
     alter_stream: AlterClusterRequest.AlterStream
     drop_topic: AlterClusterRequest.DropTopic
     alter_user: _user_pb2.AlterUser
@@ -125,7 +144,7 @@ class AlterClusterRequest(_message.Message):
     declare_lost: AlterClusterRequest.DeclareLost
     clear_torn_batches: _batch_pb2.Unit
     raise_cluster_version: int
-    def __init__(self, change_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., create_table: _Optional[str] = ..., drop_table: _Optional[str] = ..., create_stream: _Optional[_Union[AlterClusterRequest.CreateStream, _Mapping]] = ..., drop_stream: _Optional[str] = ..., set_node_state: _Optional[_Union[AlterClusterRequest.SetNodeState, _Mapping]] = ..., choose_voters: _Optional[_Union[AlterClusterRequest.ChooseVoters, _Mapping]] = ..., barrier: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., create_table_with_changes: _Optional[_Union[AlterClusterRequest.CreateTableWithChanges, _Mapping]] = ..., create_ordered_table: _Optional[_Union[AlterClusterRequest.CreateOrderedTable, _Mapping]] = ..., alter_stream: _Optional[_Union[AlterClusterRequest.AlterStream, _Mapping]] = ..., drop_topic: _Optional[_Union[AlterClusterRequest.DropTopic, _Mapping]] = ..., alter_user: _Optional[_Union[_user_pb2.AlterUser, _Mapping]] = ..., trust_disks: bool = ..., declare_lost: _Optional[_Union[AlterClusterRequest.DeclareLost, _Mapping]] = ..., clear_torn_batches: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., raise_cluster_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, change_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., create_table: _Optional[str] = ..., drop_table: _Optional[str] = ..., create_stream: _Optional[_Union[AlterClusterRequest.CreateStream, _Mapping]] = ..., drop_stream: _Optional[str] = ..., set_node_state: _Optional[_Union[AlterClusterRequest.SetNodeState, _Mapping]] = ..., choose_voters: _Optional[_Union[AlterClusterRequest.ChooseVoters, _Mapping]] = ..., barrier: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., create_table_with_changes: _Optional[_Union[AlterClusterRequest.CreateTableWithChanges, _Mapping]] = ..., create_ordered_table: _Optional[_Union[AlterClusterRequest.CreateOrderedTable, _Mapping]] = ..., create_index: _Optional[_Union[AlterClusterRequest.CreateIndex, _Mapping]] = ..., drop_index: _Optional[_Union[AlterClusterRequest.DropIndex, _Mapping]] = ..., alter_stream: _Optional[_Union[AlterClusterRequest.AlterStream, _Mapping]] = ..., drop_topic: _Optional[_Union[AlterClusterRequest.DropTopic, _Mapping]] = ..., alter_user: _Optional[_Union[_user_pb2.AlterUser, _Mapping]] = ..., trust_disks: bool = ..., declare_lost: _Optional[_Union[AlterClusterRequest.DeclareLost, _Mapping]] = ..., clear_torn_batches: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., raise_cluster_version: _Optional[int] = ...) -> None: ...
 
 class Retention(_message.Message):
     __slots__ = ("age_ms", "bytes", "compaction")
@@ -299,14 +318,26 @@ class Placement(_message.Message):
     def __init__(self, replicas: _Optional[_Iterable[int]] = ..., initial_voters: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moves: _Optional[int] = ...) -> None: ...
 
 class TableInfo(_message.Message):
-    __slots__ = ("name", "id", "ordered")
+    __slots__ = ("name", "id", "ordered", "indexes")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     ORDERED_FIELD_NUMBER: _ClassVar[int]
+    INDEXES_FIELD_NUMBER: _ClassVar[int]
     name: str
     id: int
     ordered: bool
-    def __init__(self, name: _Optional[str] = ..., id: _Optional[int] = ..., ordered: bool = ...) -> None: ...
+    indexes: _containers.RepeatedCompositeFieldContainer[Index]
+    def __init__(self, name: _Optional[str] = ..., id: _Optional[int] = ..., ordered: bool = ..., indexes: _Optional[_Iterable[_Union[Index, _Mapping]]] = ...) -> None: ...
+
+class Index(_message.Message):
+    __slots__ = ("name", "fields", "filter")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    FIELDS_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    fields: _containers.RepeatedScalarFieldContainer[str]
+    filter: _containers.RepeatedCompositeFieldContainer[_scan_pb2.Predicate]
+    def __init__(self, name: _Optional[str] = ..., fields: _Optional[_Iterable[str]] = ..., filter: _Optional[_Iterable[_Union[_scan_pb2.Predicate, _Mapping]]] = ...) -> None: ...
 
 class PendingDrop(_message.Message):
     __slots__ = ("name", "table", "stream")
@@ -383,14 +414,34 @@ class NodeStatus(_message.Message):
     def __init__(self, node: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., cpu_us: _Optional[int] = ..., peak_rss_bytes: _Optional[int] = ..., memory: _Optional[_Union[ResourceUsage, _Mapping]] = ..., disk: _Optional[_Union[ResourceUsage, _Mapping]] = ..., transferred_bytes: _Optional[int] = ..., transfers_finished: _Optional[int] = ..., transfers_restarted: _Optional[int] = ..., disk_is_hung: bool = ..., disk_is_full: bool = ..., is_stopping: bool = ..., silent_peers: _Optional[_Iterable[int]] = ..., slowness: _Optional[_Union[Slowness, _Mapping]] = ..., synced_map_version: _Optional[int] = ..., clocks: _Optional[_Union[ClockStatus, _Mapping]] = ..., certificate_expires_ms: _Optional[int] = ..., tier: _Optional[_Union[TierStatus, _Mapping]] = ..., largest: _Optional[_Iterable[_Union[CollectionSize, _Mapping]]] = ..., full_streams: _Optional[_Iterable[int]] = ..., uncounted_streams: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class NodeSizes(_message.Message):
-    __slots__ = ("held", "led", "led_raft_groups")
+    __slots__ = ("held", "led", "led_raft_groups", "led_indexes")
     HELD_FIELD_NUMBER: _ClassVar[int]
     LED_FIELD_NUMBER: _ClassVar[int]
     LED_RAFT_GROUPS_FIELD_NUMBER: _ClassVar[int]
+    LED_INDEXES_FIELD_NUMBER: _ClassVar[int]
     held: _containers.RepeatedCompositeFieldContainer[CollectionSize]
     led: _containers.RepeatedCompositeFieldContainer[CollectionSize]
     led_raft_groups: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, held: _Optional[_Iterable[_Union[CollectionSize, _Mapping]]] = ..., led: _Optional[_Iterable[_Union[CollectionSize, _Mapping]]] = ..., led_raft_groups: _Optional[_Iterable[int]] = ...) -> None: ...
+    led_indexes: _containers.RepeatedCompositeFieldContainer[IndexSize]
+    def __init__(self, held: _Optional[_Iterable[_Union[CollectionSize, _Mapping]]] = ..., led: _Optional[_Iterable[_Union[CollectionSize, _Mapping]]] = ..., led_raft_groups: _Optional[_Iterable[int]] = ..., led_indexes: _Optional[_Iterable[_Union[IndexSize, _Mapping]]] = ...) -> None: ...
+
+class IndexSize(_message.Message):
+    __slots__ = ("table", "name", "rows", "filtered_out", "left_out", "unvisited", "bytes")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    FILTERED_OUT_FIELD_NUMBER: _ClassVar[int]
+    LEFT_OUT_FIELD_NUMBER: _ClassVar[int]
+    UNVISITED_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    table: int
+    name: str
+    rows: int
+    filtered_out: int
+    left_out: int
+    unvisited: int
+    bytes: int
+    def __init__(self, table: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., filtered_out: _Optional[int] = ..., left_out: _Optional[int] = ..., unvisited: _Optional[int] = ..., bytes: _Optional[int] = ...) -> None: ...
 
 class CollectionSize(_message.Message):
     __slots__ = ("id", "is_table", "bytes")

@@ -138,14 +138,16 @@ class NotAttempted(_message.Message):
         retry_after_ms: int
         def __init__(self, retry_after_ms: _Optional[int] = ...) -> None: ...
     class Unavailable(_message.Message):
-        __slots__ = ("partition", "clocks_in_doubt", "events_missing")
+        __slots__ = ("partition", "clocks_in_doubt", "events_missing", "index_building")
         PARTITION_FIELD_NUMBER: _ClassVar[int]
         CLOCKS_IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
         EVENTS_MISSING_FIELD_NUMBER: _ClassVar[int]
+        INDEX_BUILDING_FIELD_NUMBER: _ClassVar[int]
         partition: int
         clocks_in_doubt: str
         events_missing: str
-        def __init__(self, partition: _Optional[int] = ..., clocks_in_doubt: _Optional[str] = ..., events_missing: _Optional[str] = ...) -> None: ...
+        index_building: str
+        def __init__(self, partition: _Optional[int] = ..., clocks_in_doubt: _Optional[str] = ..., events_missing: _Optional[str] = ..., index_building: _Optional[str] = ...) -> None: ...
     class NearLimit(_message.Message):
         __slots__ = ("node", "resource", "full_stream", "detail")
         class Resource(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):

@@ -111,7 +111,7 @@ class Sum(_message.Message):
     def __init__(self, total: _Optional[str] = ..., left_out: _Optional[int] = ...) -> None: ...
 
 class ScanPage(_message.Message):
-    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt", "snapshot", "merged", "continuation", "totals", "restarted")
+    __slots__ = ("rows", "count", "stored_bytes", "cursor", "done", "expiries_in_doubt", "snapshot", "merged", "continuation", "totals", "restarted", "index_stamp")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -123,6 +123,7 @@ class ScanPage(_message.Message):
     CONTINUATION_FIELD_NUMBER: _ClassVar[int]
     TOTALS_FIELD_NUMBER: _ClassVar[int]
     RESTARTED_FIELD_NUMBER: _ClassVar[int]
+    INDEX_STAMP_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[ScannedRow]
     count: int
     stored_bytes: int
@@ -134,7 +135,8 @@ class ScanPage(_message.Message):
     continuation: str
     totals: Totals
     restarted: bool
-    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ..., snapshot: _Optional[int] = ..., merged: bool = ..., continuation: _Optional[str] = ..., totals: _Optional[_Union[Totals, _Mapping]] = ..., restarted: bool = ...) -> None: ...
+    index_stamp: bytes
+    def __init__(self, rows: _Optional[_Iterable[_Union[ScannedRow, _Mapping]]] = ..., count: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., cursor: _Optional[bytes] = ..., done: bool = ..., expiries_in_doubt: bool = ..., snapshot: _Optional[int] = ..., merged: bool = ..., continuation: _Optional[str] = ..., totals: _Optional[_Union[Totals, _Mapping]] = ..., restarted: bool = ..., index_stamp: _Optional[bytes] = ...) -> None: ...
 
 class ScannedRow(_message.Message):
     __slots__ = ("key", "routing_key", "row", "value_bytes")

@@ -461,6 +461,23 @@ public final class KoreClient implements AutoCloseable {
     return createStream(name, StreamConfig.DEFAULT);
   }
 
+  /**
+   * Defines a secondary index on the fields at these JSON Pointers, for the rows that meet every
+   * condition. Look-ups wait until it is built. Returns false if the table has one of that name.
+   */
+  public boolean createIndex(String table, String name, List<String> fields, Where... conditions) {
+    var create = AlterClusterRequest.CreateIndex.newBuilder().setTable(table);
+    var filter = Stream.of(conditions).map(it -> it.message).toList();
+    create.getIndexBuilder().setName(name).addAllFields(fields).addAllFilter(filter);
+    return create(AlterClusterRequest.newBuilder().setCreateIndex(create));
+  }
+
+  /** Removes a secondary index, and no row. */
+  public void dropIndex(String table, String name) {
+    var drop = AlterClusterRequest.DropIndex.newBuilder().setTable(table).setName(name);
+    Metadata.change(router, AlterClusterRequest.newBuilder().setDropIndex(drop), timeout);
+  }
+
   /** Removes a table and its rows. */
   public void dropTable(String name) {
     Metadata.change(router, AlterClusterRequest.newBuilder().setDropTable(name), timeout);

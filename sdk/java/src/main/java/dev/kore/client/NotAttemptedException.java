@@ -47,6 +47,7 @@ public final class NotAttemptedException extends KoreException {
           Reason.of(refusal.getReasonCase()),
           refusal.getUnavailable().getClocksInDoubt()
               + refusal.getUnavailable().getEventsMissing()
+              + refusal.getUnavailable().getIndexBuilding()
               + refusal.getNearLimit().getDetail(),
           true,
           Duration.ofMillis(refusal.getBusy().getRetryAfterMs()));

@@ -128,6 +128,14 @@ public final class Scan {
         message.toBuilder().setQuery(message.getQuery().toBuilder().addAllSelect(List.of(paths))));
   }
 
+  /**
+   * Has this secondary index find the rows of {@link #where}. They are then in its order, only each
+   * page is of one instant, and a page may be short though it is not the last.
+   */
+  public Scan usingIndex(String name) {
+    return new Scan(message.toBuilder().setQuery(message.getQuery().toBuilder().setIndex(name)));
+  }
+
   /** Leaves the values out. */
   public Scan keysOnly() {
     return new Scan(message.toBuilder().setDetail(Detail.DETAIL_KEYS));
@@ -166,7 +174,7 @@ public final class Scan {
       ScanPage page = pages(router, next, timeout).findFirst().orElseThrow();
       page.getRowsList().forEach(it -> entries.add(entry(page, it)));
       cursor = page.getContinuation();
-    } while (entries.size() < limit && !cursor.isEmpty());
+    } while (entries.size() < limit && !cursor.isEmpty() && !isLookUp(next));
     return new Page(List.copyOf(entries), cursor);
   }
 
@@ -200,6 +208,10 @@ public final class Scan {
     return new Totals(last.getRows(), last.getLeftOut(), sums.toList());
   }
 
+  private static boolean isLookUp(dev.kore.proto.v1.Scan.Builder scan) {
+    return !scan.getQuery().getIndex().isEmpty();
+  }
+
   /** Walks the partitions one at a time. A page may be empty and not the last. */
   private static Stream<ScanPage> pages(
       Router router, dev.kore.proto.v1.Scan.Builder next, long timeout) {
@@ -221,7 +233,7 @@ public final class Scan {
             next.clearContinuation();
             if (page.hasSnapshot()) {
               next.setSnapshot(page.getSnapshot());
-            } else if (next.hasNewSnapshot() && !isLast) {
+            } else if (next.hasNewSnapshot() && !isLast && !isLookUp(next)) {
               throw NotAttemptedException.invalid(
                   Reason.MALFORMED, "this cluster's release takes no snapshots");
             }

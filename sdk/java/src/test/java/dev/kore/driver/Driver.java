@@ -16,6 +16,7 @@ import dev.kore.client.Scan;
 import dev.kore.client.Start;
 import dev.kore.client.Tail;
 import dev.kore.client.UnknownOutcomeException;
+import dev.kore.client.Where;
 import java.io.BufferedReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -118,13 +119,25 @@ public final class Driver {
         yield Values.object(
             "rows", totals.rows(), "left_out", totals.leftOut(), "sums", sums.toList());
       }
+      case "create_index" -> {
+        client.createIndex(
+            Values.text(request, "table"),
+            Values.text(request, "index"),
+            List.of(Values.texts(request, "select")),
+            Values.where(request).toArray(Where[]::new));
+        yield Values.object();
+      }
+      case "drop_index" -> {
+        client.dropIndex(Values.text(request, "table"), Values.text(request, "index"));
+        yield Values.object();
+      }
       case "create_ordered_table" -> {
         client.createOrderedTable(Values.text(request, "table"));
         yield Values.object();
       }
       case "page_back" -> {
-        var scan = Scan.of(Values.text(request, "table")).reversed();
-        scan = scan.from(Values.text(request, "from")).to(Values.text(request, "to"));
+        var scan = Values.scan(request).reversed().from(Values.text(request, "from"));
+        scan = Values.text(request, "to").isEmpty() ? scan : scan.to(Values.text(request, "to"));
         int limit = request.get("limit").getAsInt();
         var page = client.scanPage(scan, limit, Values.text(request, "cursor"));
         var rows =

@@ -76,7 +76,7 @@ public final class Values {
     for (Where it : where(json)) {
       scan = scan.where(it);
     }
-    return scan;
+    return text(json, "index").isEmpty() ? scan : scan.usingIndex(text(json, "index"));
   }
 
   static List<Where> where(JsonObject json) {
