@@ -54,15 +54,16 @@ async fn assert_has_orders(client: &Client, end: usize) {
     assert_eq!(numbers(client, of_merchant(3).with_limit(90)).await, expected);
 }
 
-async fn size_once_ready(client: &Client, name: &str) -> IndexSize {
-    let mut size = None;
-    until("the index is ready", async || {
+/// Waits until the index is ready, with so many rows, rows filtered out and rows left out. A count does
+/// not wait for the batches that a leader has yet to apply.
+async fn await_counts(client: &Client, name: &str, counts: [u64; 3]) {
+    let has_them =
+        |it: IndexSize| [it.rows, it.filtered_out, it.left_out] == counts && it.bytes > 0;
+    until(&format!("{name} is ready with {counts:?}"), async || {
         let all = client.indexes(None).await.unwrap();
-        size = all.iter().find(|it| it.name == name && it.is_ready()).and_then(|it| it.size);
-        size.is_some()
+        all.iter().any(|it| it.name == name && it.is_ready() && it.size.is_some_and(has_them))
     })
     .await;
-    size.unwrap()
 }
 
 fn keys(page: &Value) -> Vec<&str> {
@@ -78,9 +79,8 @@ async fn the_command_and_http_create_list_and_read_an_index() {
     let created = kore.run("index create orders by-merchant --on /merchant,/time");
     assert_eq!(created.text(), "created index by-merchant\n");
     kore.run(r#"index create orders pending --on /time --where '/status="pending"'"#).text();
-    let counts = |it: IndexSize| (it.rows, it.filtered_out, it.left_out, it.bytes > 0);
-    assert_eq!(counts(size_once_ready(&kore.client, INDEX).await), (3000, 0, 2, true));
-    assert_eq!(counts(size_once_ready(&kore.client, "pending").await), (300, 2701, 1, true));
+    await_counts(&kore.client, INDEX, [3000, 0, 2]).await;
+    await_counts(&kore.client, "pending", [300, 2701, 1]).await;
     let listed = kore.run("index list orders --json").json();
     assert_eq!(listed["indexes"][1]["where"], r#"/status = "pending""#);
     let http = kore.http(1);
@@ -215,6 +215,6 @@ async fn an_index_outlives_a_failover_a_restart_a_restore_and_a_promotion() -> R
     standby(&store, "promote", "--yes").text();
     let client = take_over(vec![machine], &mut second).await;
     assert_has_orders(&client, 3100).await;
-    assert_eq!(size_once_ready(&client, "later").await.rows, 3100);
+    await_counts(&client, "later", [3100, 0, 0]).await;
     Ok(())
 }
