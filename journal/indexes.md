@@ -49,6 +49,7 @@ PostgreSQL 15 had the same two indexes on plain columns, and prepared statements
 **The goal was twice PostgreSQL's time, and it is missed by far: it takes 12 to 30 times as long.** One get is already close to that goal, and a look-up is a request and a ReadIndex for each group.
 One request for each node would save most of the messages. That was not built.
 
+- With 120 groups, as 40 nodes have, these three nodes took 1.4 to 1.8 ms and 2.4 to 3.6 ms. Neither 40 nodes nor 5 million orders were measured.
 - While the merchant got 100, 500 and 2,000 orders a second, its last 50 took 1.3, 1.9 and 4.5 ms, with a p99 of 5, 9 and 23 ms. Commits took under a millisecond there. Slower ones hold intents for longer, so a range is hot at a lower rate.
 - An index took 88 to 94 bytes a row by its own estimate, and 3.5 to 4.5 s to build.
 - With two indexes, batches of one put and one event kept 0.57, 0.87 and 0.39 of their rate in three alternating pairs. The rate without varied from 52,000 to 102,000 a second, so this says only that the goal of 0.7 is not shown.
