@@ -37,6 +37,7 @@ The others are argued.
 - We argued that this wait is over too soon for a node that hears nobody at first. It is not: it counts from the first peer heard, and a story now shows that.
 - A jump of 5 s makes a leader forget its peer's reading. If the third machine booted just then, its heartbeat passed for a vote, though it had no time, and overruled the follower that objected. Keys ended early in 6 of 120 runs.
   Our first guess was that a follower with no time must check nothing, and it left 17 of 1,200. Now a vote counts only if some peer in it knows the time, which leaves none.
+  A second reader found no way for that to hold a leader up for good: a follower that it hears copies its time, and each wait before that is bounded. A story shows that with the third machine off.
 - **Left:** a clock that jumps is believed while no other that knows the time can be heard. The guarantees state it.
 
 ## The model

@@ -45,3 +45,8 @@ It found no fault in the new commit path. It read the path against the thirteen 
   By the code, a second freeze that falls within the repeated check still dates an event early, though never before its send.
 - **Not covered.** The fuzz target of peers decodes letters, and does not give them to a leader in place.
 - The one seed of the simulator that had failed was [an older bug of the clocks](bugs/bug-7201-stopped-peer-hides-a-pause.md).
+
+## A second reader of ranges that span sessions
+
+It found no fault. A range is safe because a session is given to one leader of the coordinator, and that leader gives each number to one attempt.
+Nothing tested how a leader tells its own attempts from those that it has taken over. Two stories now do, for a lost coordinator and for an earlier term, with the mutants `rule-2-forget-across-*`. A third reopens a session.

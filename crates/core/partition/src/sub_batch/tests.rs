@@ -151,6 +151,35 @@ fn a_condition_and_the_next_write_to_its_key_are_one_operation_with_one_lock() {
     assert_eq!(Vec::from_iter(open.locks()), [lock]);
 }
 
+/// In the other order they never join.
+#[test]
+fn joining_any_condition_to_any_write_changes_neither_them_nor_their_locks() {
+    let all = every_part(&[]);
+    let keys =
+        all.iter().filter_map(|it| if let BatchPart::Read(key) = *it { Some(key) } else { None });
+    let near_the_limit = keys.flat_map(|key| {
+        (9..14).map(move |len| BatchPart::Expect(key, ExpectRef::Value(&LONG[..len])))
+    });
+    let conditions = all.iter().copied().filter(|it| matches!(it, BatchPart::Expect(..)));
+    let writes = all.iter().copied().filter(|it| matches!(it, BatchPart::Write(..)));
+    for (condition, write, (first, second), adds) in itertools::iproduct!(
+        conditions.chain(near_the_limit),
+        writes,
+        [(0, 0), (0, 256), (128, 255), (op::tag::NUMBER_MAX, 0)],
+        [AddLocking::Shared, AddLocking::Held, AddLocking::Exclusive],
+    ) {
+        let parts = [(first, condition), (second, write)];
+        let joined = SubBatch::of_parts(SubBatchHeader::default(), parts.into_iter(), adds);
+        let apart = SubBatch::of_parts(SubBatchHeader::default(), parts.into_iter().rev(), adds);
+        assert!(SubBatch::is_valid(joined.bytes()));
+        let (joined, apart) = (joined.open(), apart.open());
+        let read = Vec::from_iter(joined.parts().map(|(number, part)| show(number, part)));
+        assert_eq!(read, parts.map(|(number, part)| show(number, part)));
+        assert_eq!(Vec::from_iter(joined.locks()), Vec::from_iter(apart.locks()));
+        assert_eq!(joined.kinds(), apart.kinds());
+    }
+}
+
 #[test]
 fn a_lower_read_limit_keeps_any_number_of_locks() {
     let keys = Vec::from_iter((0..100_u8).map(|nth| [nth]));

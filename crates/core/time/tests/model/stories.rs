@@ -165,6 +165,44 @@ fn a_machine_that_hears_nobody_as_it_boots_does_not_decide_a_tie_either() {
     }
 }
 
+/// The third machine stays off, so the leader has no other vote to wait for.
+#[test]
+fn a_leader_waits_for_a_follower_that_lacks_the_time_only_until_that_has_copied_it() {
+    const STEP: Duration = Duration::from_millis(100);
+    for (ntp, loses_disk) in
+        [Ntp::Absent, Ntp::Honest].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut machines, mut now) =
+            ([1000, 2000].map(|it| Machine::new(ntp, it)), Duration::ZERO);
+        let mut run = |machines: &mut [Machine; 2], steps| {
+            for _ in 0..steps {
+                now += STEP;
+                machines.iter_mut().for_each(|it| it.pass(STEP));
+                for (from, to) in [(1, 0), (0, 1)] {
+                    if machines[from].is_reachable() && machines[to].is_reachable() {
+                        let report = machines[from].heartbeat(now);
+                        machines[to].hear(from, report);
+                        machines[to].update(now);
+                    }
+                }
+            }
+        };
+        run(&mut machines, 50);
+        machines[1].power = Off;
+        if loses_disk {
+            machines[1].lose_disk();
+        }
+        run(&mut machines, 50);
+        machines[1].start();
+        let asked = machines[0].instant();
+        let waits = |it: &Machine| it.time.unwrap().may_be_wrong(None, asked, it.instant());
+        run(&mut machines, 2);
+        assert!(waits(&machines[0]), "{ntp:?}, {loses_disk}");
+        run(&mut machines, 8);
+        assert!(!waits(&machines[0]) && machines[0].knows_time(), "{ntp:?}, {loses_disk}");
+    }
+}
+
 #[test]
 fn a_paused_time_and_its_copy_confirm_nothing_and_the_model_catches_it_if_they_do() {
     let story: [(_, &[_], _); 4] = [
