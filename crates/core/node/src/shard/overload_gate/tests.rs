@@ -197,6 +197,19 @@ fn a_load_that_rises_is_not_taken_for_a_stall() {
 }
 
 #[test]
+fn an_overload_that_follows_a_burst_and_a_silence_is_noticed_before_calls_time_out() {
+    for silence in [1000, 4000, 7000] {
+        let mut shard = Shard::default();
+        shard.run(2000, 0, CAPACITY);
+        shard.run(400, 200, CAPACITY);
+        shard.run(silence, 0, CAPACITY);
+        assert_eq!((shard.refused, shard.queued), (0, 0));
+        shard.run(3200, 200, CAPACITY);
+        assert!(shard.gate.share().is_some(), "it went unnoticed after {silence} ms of silence");
+    }
+}
+
+#[test]
 fn a_shard_that_has_become_too_slow_for_its_usual_load_is_overloaded() {
     for (capacity, millis) in [(0, 3200), (40, 3200), (70, 8200)] {
         let mut shard = Shard::default();

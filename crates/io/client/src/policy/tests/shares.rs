@@ -179,17 +179,37 @@ fn a_refusal_by_a_group_whose_overload_has_lasted_is_not_retried() {
 
 #[test]
 fn a_call_that_may_have_run_passes_any_share_and_stays_unknown_if_it_is_refused() {
-    let mut story = Story::new();
-    let call = story.put();
-    story.limit(P0, 1);
-    story.answer(unknown(UnknownOutcome::Interrupted));
-    assert_eq!((story.sent.len(), story.sent[1].1.options.ticket), (2, Some(Ticket::FIRST)));
-    while story.response(call).is_none() {
+    // At first other calls are held, and later they fail at once.
+    for overloaded_for in [Duration::ZERO, TIMEOUT] {
+        let mut story = Story::new();
+        story.limit_for(overloaded_for, P0, 999);
+        let call = story.put();
         story.limit(P0, 1);
-        story.answer(busy(100));
-        story.wait_ms(300);
+        story.answer(unknown(UnknownOutcome::Interrupted));
+        assert_eq!((story.sent.len(), story.sent[1].1.options.ticket), (2, Some(Ticket::FIRST)));
+        while story.response(call).is_none() {
+            story.limit(P0, 1);
+            story.answer(busy(100));
+            story.wait_ms(300);
+        }
+        assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
     }
-    assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
+}
+
+#[test]
+fn a_held_call_that_is_told_to_expire_is_never_sent_and_others_stay_held() {
+    let mut story = Story::new();
+    let [expired, _] = [P0, P1].map(|partition| {
+        story.limit(partition, 999);
+        let call = story.submit(Request::Get(story.keys(partition).next().unwrap()).into());
+        story.answer(busy(100));
+        call
+    });
+    story.step(Input::Expire(Arc::new([story.map.group_of(P0)].into())));
+    assert_eq!(story.response(expired), Some(busy(100)));
+    assert_eq!((story.sent.len(), story.finished.len()), (2, 1));
+    story.wait_ms(600);
+    assert_eq!((story.sent.len(), story.finished.len()), (3, 1));
 }
 
 #[test]
