@@ -70,6 +70,17 @@ So a lasting overload committed 74 to 80% of the best probe.
   Now an overload ends only after a break of 3 s. A gate that has just opened beside overloaded peers takes no backlog for a stall's.
 - **That the overload's end is worth any wait.** An import with a timeout of a minute was held for all of it, while new calls were served. The test of a flooded node found that.
 
+## A second reading
+
+It found no wrong answer, and no test that failed by chance.
+
+- On three nodes with a flooded leader, 3,079 appends went through a follower's HTTP port and the Python library. The leader was stopped three times while its gate was closed.
+  Every commit was in the stream once, no refused append was, and none of 83 cancelled calls committed more than a second after its cancellation.
+- A node holds the calls that it forwards. So in an overload's first 5 s, an HTTP client of a follower got its 429 after 4.3 s, and later after about 10 ms. The manual did not say so.
+- The fault suite's `overload` and `surge` passed three times, once with Kafka's clients.
+- At a load of 200 to 300, the test of a flooded node passed 32 times, and the libraries' scripted cases 29 times. Nine of those runs had one core, and in 14 the processes were stopped at random for up to a second.
+- The simulator's test of a short backlog now waits 10 s between its bursts. A test of the gate covers the shorter silences, after which an overload is noticed within 3.2 s.
+
 ## Options that were not built
 
 | option | |
@@ -85,3 +96,4 @@ So a lasting overload committed 74 to 80% of the best probe.
 - A new client does not know that an overload has lasted, and holds its excess for a timeout.
 - Held calls all go within 100 ms of the gate's opening. Those of a long surge can close it again.
 - The test for a bulk load is still a heuristic. If it errs, calls are now held, and no longer failed.
+- Dropping a Rust call's future does not cancel it, so a held call may still be sent, up to its timeout.
