@@ -58,10 +58,18 @@ A node that heard no neighbour also kept its limit for ever. It now loses it aft
 
 **What held.** Twenty-four `kcat` consumers shared links of 12 MB/s through the hot leader's power cut, with large and small limits on a fetch. All kept moving, and each read all 2,495 events once and in order.
 
+## On hosts that stall
+
+On [forty machines](runs/forty-machines-old-and-new.md#on-fair-hosts), round trips rose whenever a host took the cores that carry a node's packets. Limits then fell to a tenth of what the links carried, and readers were later than with no budget.
+**A cut now leaves three quarters of the most that the node has sent in a second with no queue.** That rate is forgotten if a queue stands while the limit is all used, or for 2 s.
+
+Forgetting it only after 2 s was tried first. In the unit tests' model of a link that slows down, the queue then reached 0.5 s, and 9 of 45 capacities had not settled after 8 s. With both rules, all had.
+In the rig, one run each of `crowd` and `hot-follower` failed no update. The consumers' p99 was 0.44 s in the first, and readers were 0.56 s late in the second.
+The gain on separate machines is not shown: the next sitting's were overloaded with any build.
+
 ## What is left
 
 - A node that hears one neighbour cannot tell whose link has the queue. With a third node dead, an idle link's limit fell to 2 MB/s beside a full one, and readers were 2.3 s late.
 - The limit is on bytes. A link that commits fill with packets is helped only by [shedding leaders](spreading-leaders.md).
 - Scans and backups have limits of their own, and are not counted.
 - A cluster of one node has no heartbeats, and so no limit.
-- On [forty machines](runs/forty-machines-with-budgets.md#wrong-guesses), nodes that were short of cores set limits at times, though their links had room.

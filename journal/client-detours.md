@@ -1,6 +1,6 @@
 # A client's way round a broken link
 
-**A client that suspects a leader for half a second searches for a node that can reach it. That node copies the bytes of
+**A client that suspects a leader for a second searches for a node that can reach it. That node copies the bytes of
 its connections, and TLS runs from end to end. The client returns to the direct link once that answers.**
 
 ## The problem
@@ -37,16 +37,30 @@ client's address, with the address and port that the member's log shows.
 A first design raced a detour against each dial. On paper it failed twice. A cut on an open connection shows only when that is closed, after 2.4 s for a
 pipeline and 10 s for a tail. And a dial succeeds at a proxy that accepts and then says nothing. So the search is apart from the dials:
 
-- It begins once a *leader* has been suspected for 500 ms, in a round of refreshes. An election takes less, so a node's death usually costs the survivors no handshake.
+- It begins once a *leader* has been suspected and silent for a second, in a round of refreshes. An election takes less, so a node's death usually costs the survivors no handshake.
 - It asks the node itself for a description, first by a detour and only then directly. In the other order, a node that woke between the two would get a needless detour.
 - The direct link gets twice the time that the detour took, so that a node that is slow for everybody is left alone.
 - A change of the way closes every connection and dial to the node. That is all that calls, tails and groups know of it.
+
+## What a search may cost
+
+**Without a ration, searches turned an overload into a collapse.** On [forty overloaded machines](runs/forty-machines-old-and-new.md#on-bad-hosts), each of 2,500 clients suspected most leaders now and then, and searched for all of them at once.
+The new connections took the packets that calls needed, so the suspicions never ended.
+
+| rule | commits a second | the runs between, with no detours | new connections a second |
+|---|--:|--:|--:|
+| A search for each leader that is suspected twice, 0.5 to 3.5 s apart | 314, 421 | not run | over 50,000 |
+| One search at a time. Three may find nothing, and then one in 10 s. | 140,000, 138,000, 162,000 | 195,000, 219,000, 172,000 | 1,300 to 2,800 |
+| **That, and only after a second in which the leader sent nothing** | 202,000, 152,000 | 180,000, 170,000 | 1,600 to 1,800 |
+
+The hosts varied by more than the last row's difference, so a smaller cost is not ruled out. With no detours, all clients together opened about 400 connections a second.
+A search that finds a detour is free, so a client with many broken links still gets round them all.
 
 ## Costs and limits
 
 - Each connection by a detour takes two handshakes and a hop. Its bytes do not count in the other node's budget for bulk bytes.
 - The return interrupts the calls in flight. They are retried under their IDs, but a group's reset or deletion is then unknown.
-- While a dead node stays a leader, as with no majority, each waiting client asks up to three nodes about once a second.
+- While a dead node stays a leader, as with no majority, each waiting client asks up to three nodes every 10 s. A link that breaks meanwhile waits its turn.
 - If a client's open pipeline works and only its new connections are blocked, the node is never suspected for long. A new tail then gets no detour.
 - A client needs a seed that it reaches. A node that leads nothing gets no detour, so the status still shows it as unreachable.
 
@@ -55,9 +69,9 @@ pipeline and 10 s for a tail. And a dial succeeds at a proxy that accepts and th
 They are the conformance suite's `cut_links`, and `security::detours` on real processes. The first version of the former had three replicas, and passed too quickly:
 a node that was cut from all of its clients counted its retransmissions as packet loss, and gave up its leaderships. With one replica, only a detour gets past.
 
-In two runs with debug builds on a busy machine, the slowest of all libraries' calls, tails and members had gone on 1.4 to 2.1 s after each cut. No call failed.
+With debug builds on a busy machine, all libraries' calls, tails and members had gone on about 2 s after each cut.
 The case repeats a call that runs out of time, under its ID, so that a slow machine cannot fail it.
 
 Failover showed no clear change. With three nodes and 1,000 clients, writes paused for 377 ms without detours and 205 with them after a kill, and for 240 and 213 after a freeze. Each is one run.
 No run has tried a node that upgrades while it carries detours, a removed member, or the cap of 4,096.
-What a detour carries, and what searches cost a cluster with thousands of clients, was not measured.
+How much a detour carries was not measured.

@@ -62,6 +62,7 @@ Nor does a follower return a consumer, because only an error can do that. The cl
 
 The stopped ones read nothing in the remaining 45 s or more. They keep a preferred replica for thirty and five minutes. KafkaJS also paused for about 4 s whenever it was dealt. So a leader now deals only the clients that name themselves as one of the first two.
 No client missed or reordered an event. KafkaJS repeated some after its coordinator moved, as it does with no dealing. A follower that is frozen, and not killed, held Java's consumer for its request timeout of 30 s, and librdkafka's for over 50 s.
+That is the client's wait for its fetch, and is no cost of dealing: with none, a frozen leader held `kcat` for 61 s in one run. The protocol lets no other node end that wait.
 
 **Readers could stay for a minute where they fell behind.** This was found by reading, after [forty machines](runs/forty-machines-with-budgets.md#why-bulk-bytes-were-slow) had readers 50 s late.
 
