@@ -65,6 +65,8 @@ On [forty machines](runs/forty-machines-old-and-new.md#on-fair-hosts), round tri
 
 Forgetting it only after 2 s was tried first. In the unit tests' model of a link that slows down, the queue then reached 0.5 s, and 9 of 45 capacities had not settled after 8 s. With both rules, all had.
 In the rig, one run each of `crowd` and `hot-follower` failed no update. The consumers' p99 was 0.44 s in the first, and readers were 0.56 s late in the second.
+Later runs, at a load average over 200, say nothing of the rule. Three of `hot-leader` failed 4,900 to 11,600 updates, with generators 2 to 5 s late, and the build without it failed 5,200 beside them.
+`two-in-a-row` failed 17,400 then. `big-events` and `hot-leader packets=9000` failed none, and readers were 5 to 7 s late.
 The gain on separate machines is not shown: the next sitting's were overloaded with any build.
 
 ## What is left
