@@ -8,6 +8,8 @@ use serde_json::{Value, json};
 
 use crate::driver::Driver;
 
+type Matches = fn(&u64) -> bool;
+
 const ORDERS: u64 = 60;
 /// It has each kind of character that JSON escapes, and one beyond 16 bits.
 const ODD_NAME: &str = "a \"b\" \\ \n \u{1f4b3}";
@@ -22,7 +24,7 @@ pub async fn run(driver: &Driver, admin: &Client, name: &str) -> Result<()> {
         Ok(Selection { r#where: serde_json::from_value(filter)?, ..Selection::new(&table, "") })
     };
 
-    let filters: [(_, fn(&u64) -> bool); 4] = [
+    let filters: [(_, Matches); 4] = [
         (json!([["/merchant", "=", ODD_NAME]]), |n| n % 3 == 0),
         (json!([["/number", ">=", 10], ["/number", "<", 19.5]]), |n| (10..20).contains(n)),
         (json!([["/paid", "!=", true]]), |n| n % 2 == 1),
