@@ -50,3 +50,5 @@ It found no fault in the new commit path. It read the path against the thirteen 
 
 It found no fault. A range is safe because a session is given to one leader of the coordinator, and that leader gives each number to one attempt.
 Nothing tested how a leader tells its own attempts from those that it has taken over. Two stories now do, for a lost coordinator and for an earlier term, with the mutants `rule-2-forget-across-*`. A third reopens a session.
+1,980 fresh seeds passed in a build which checked that a Forget deletes only records that its sender had seen to their end. That check caught `rule-2-forget-a-gap` within 60 seeds.
+Those runs had only about 500 rounds of Forgets that spanned another session's numbers, and two of them had an attempt that was taken over. So the stories guard this rule, and the simulator hardly does.
