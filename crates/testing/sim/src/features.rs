@@ -28,6 +28,9 @@ pub struct Features {
     /// Log many batches as bundles, as for a Kafka producer's large record batches
     #[arg(long)]
     pub bundles: bool,
+    /// Give events random bytes and longer extents, so that they are stored as runs of deltas. No mixed run does
+    #[arg(long)]
+    pub deltas: bool,
     /// Keep old events in an object store that has faults. With no other feature, some runs take backups, or end with a recovery
     #[arg(long)]
     pub tier: bool,
@@ -65,6 +68,7 @@ impl Features {
             relays: draw(),
             upgrades: draw(),
             indexes: draw(),
+            deltas: false,
         }
     }
 }

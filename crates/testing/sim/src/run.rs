@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tracing::{Level, info};
+use tracing::{Level, debug, info};
 
 use crate::consumers::Consumers;
 use crate::keyed_writer::KeyedWriter;
@@ -186,6 +186,7 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
     }
     shape.has_identity_faults =
         SimRng::new(seed.rotate_left(16) ^ 2).percent(IDENTITY_FAULTS_PERCENT);
+    shape.has_long_extents = features.deltas;
     let mut world = World::new(shape, rng.bits())?;
     info!("{shape:?} {features:?}");
     let mut timers = features.timers.then(|| Timers::new(seed, &mut world)).transpose()?;
@@ -194,8 +195,9 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
     let mut look_ups = features.indexes.then(|| LookUps::new(seed, &mut world)).transpose()?;
     let transactions = features.transactions.then(|| Transactions::new(seed, &mut world));
     let mut transactions = transactions.transpose()?;
-    let mut traffic =
-        Traffic::new(rng.fork(), shape.settings.id_window).with_bundles(features.bundles);
+    let mut traffic = Traffic::new(rng.fork(), shape.settings.id_window)
+        .with_bundles(features.bundles)
+        .with_noise(features.deltas);
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     if features.upgrades {
         nemesis.add_upgrades();
@@ -242,6 +244,9 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
         nemesis.act(&mut world, &mut traffic);
     }
     nemesis.finish(&mut world.cluster);
+    if features.deltas && world.cluster.stores_deltas() {
+        debug!(target: "rare", "a replica stored a run of deltas");
+    }
     if let Some(scans) = &mut scans {
         world.recover()?;
         scans.judge(&mut world)?;

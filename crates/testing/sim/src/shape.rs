@@ -34,6 +34,8 @@ pub struct Shape {
     pub scrubs_log: bool,
     /// Whether nodes reuse their files, as a server does while it has plenty of room.
     pub reuses_files: bool,
+    /// Whether the event store writes enough at once for a run of deltas to pay.
+    pub has_long_extents: bool,
     pub jobs_per_iteration: usize,
     pub queued_bytes: usize,
     pub hot_batches_per_second: u32,
@@ -104,6 +106,7 @@ impl Shape {
             has_few_neighbours: false,
             scrubs_log: false,
             reuses_files: false,
+            has_long_extents: false,
             jobs_per_iteration: 128,
             queued_bytes: 128 << 20,
             hot_batches_per_second: u32::MAX,

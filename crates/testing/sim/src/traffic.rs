@@ -46,6 +46,11 @@ impl Traffic {
         self
     }
 
+    pub fn with_noise(mut self, adds_noise: bool) -> Self {
+        self.workload.adds_noise = adds_noise;
+        self
+    }
+
     /// Starts a burst now, for a fault to fall into.
     pub fn start_burst(&mut self, world: &mut World) {
         (self.next, self.left_in_burst) = (world.now(), self.burst_max.max(6));

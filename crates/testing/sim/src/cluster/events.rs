@@ -9,10 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kore_model::{EventsChange, Offset, PartitionId, StreamId, Timestamp};
-use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
+use kore_records::RecordBatch;
+use kore_storage::{Disk, EventStore, EventStoreConfig, MemoryDisk};
 use tracing::debug;
 
 use super::{Cluster, HostId, Observation, Process};
+use crate::Shape;
 use crate::tiering::EXPIRING_STREAM;
 
 /// The sizes are small, so that a short run flushes events and closes segments.
@@ -22,13 +24,24 @@ pub(super) const CONFIG: EventStoreConfig = EventStoreConfig {
     extent_bytes: 512,
     compresses: true,
 };
+const LONG_EXTENTS: EventStoreConfig = EventStoreConfig {
+    memory_bytes: 128 << 10,
+    segment_bytes: 16 << 10,
+    extent_bytes: 4 << 10,
+    ..CONFIG
+};
+/// Where record batches begin in a segment.
+const BATCHES_AT: u64 = 44 << 10;
+/// The first byte in the body of a packed record batch that is a run of deltas.
+const DELTAS: u8 = 2;
 pub(super) const SOUND: &str = "damage makes a hole, and the disk of events fails in no other way";
 
-pub(super) fn open(disk: &MemoryDisk, reuses_files: bool) -> EventStore {
-    let store = EventStore::open(Arc::new(disk.clone()), CONFIG).expect(SOUND);
+pub(super) fn open(disk: &MemoryDisk, shape: &Shape) -> EventStore {
+    let config = if shape.has_long_extents { LONG_EXTENTS } else { CONFIG };
+    let store = EventStore::open(Arc::new(disk.clone()), config).expect(SOUND);
     // A run must replay from its seed.
     store.set_salt(Some(7));
-    if reuses_files {
+    if shape.reuses_files {
         store.reuse_files();
     }
     scrub(&store);
@@ -142,6 +155,20 @@ impl Cluster {
         for (of, start) in gaps {
             self.first_gaps.entry(of).or_insert(start);
         }
+    }
+
+    /// Whether a segment of some host begins with a run of deltas.
+    pub(crate) fn stores_deltas(&self) -> bool {
+        self.hosts().any(|host| {
+            self.event_files(host).iter().any(|(path, _)| {
+                let file = self[host].events_disk.open(path);
+                let start = file.and_then(|it| it.read(BATCHES_AT, RecordBatch::HEADER_BYTES + 1));
+                start.is_ok_and(|bytes| {
+                    RecordBatch::peek_with_leader_epoch(&bytes).is_ok_and(|it| it.0.is_packed)
+                        && bytes.last() == Some(&DELTAS)
+                })
+            })
+        })
     }
 
     /// The partitions of which the host lacks some events, or has yet to sync them.

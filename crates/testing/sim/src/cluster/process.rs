@@ -372,7 +372,7 @@ impl Cluster {
             event_ages: BTreeMap::new(),
             log,
             checkpointer,
-            events: events::open(&self[host].events_disk, self.shape.reuses_files),
+            events: events::open(&self[host].events_disk, &self.shape),
             deletions: None,
             full_streams: BTreeSet::new(),
             keepers: BTreeMap::new(),

@@ -152,7 +152,11 @@ impl BatchBuilder<'_> {
     pub fn append(&mut self, stream: Name, partition: Option<StreamPartition>, key: Option<Bytes>) {
         let mut event =
             Event { key, value: Some(self.id.label(self.batch.events.len())), ..Event::default() };
-        if self.rng().percent(5) {
+        if self.workload.adds_noise {
+            let words = 0..self.rng().within(24..48);
+            let noise = Vec::from_iter(words.flat_map(|_| self.rng().bits().to_le_bytes()));
+            event.headers.push(Header { name: "noise".into(), value: Some(noise.into()) });
+        } else if self.rng().percent(5) {
             let padding = vec![b'.'; self.rng().within(0..3000)];
             event.headers.push(Header { name: "padding".into(), value: Some(padding.into()) });
         }

@@ -42,6 +42,8 @@ pub struct Workload {
     /// Tables and streams come and go in pairs. Each step creates or drops one.
     scratch_steps: u32,
     pub makes_bundles: bool,
+    /// Whether events carry random bytes, which zstd cannot shrink.
+    pub adds_noise: bool,
 }
 
 impl Workload {
@@ -59,6 +61,7 @@ impl Workload {
             recent_ids: Vec::new(),
             scratch_steps: 0,
             makes_bundles: false,
+            adds_noise: false,
         }
     }
 

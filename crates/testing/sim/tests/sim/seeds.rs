@@ -110,6 +110,15 @@ fn a_fixed_set_passes_with_bundles() {
 }
 
 #[test]
+fn a_fixed_set_passes_with_runs_of_deltas() {
+    let features = Features { deltas: true, ..Features::default() };
+    let report = pass_with("--deltas", features, 20)
+        .merge(pass_with("--deltas --recovery", Features { recovery: true, ..features }, 10))
+        .merge(pass_with("--deltas --tier", Features { tier: true, ..features }, 10));
+    assert!(report.rare_paths["a replica stored a run of deltas"] > report.runs / 4, "{report:?}");
+}
+
+#[test]
 fn a_fixed_set_passes_with_a_compacted_stream() {
     pass_with("--compaction", Features { compaction: true, ..Features::default() }, FIXED / 4);
 }
