@@ -45,5 +45,21 @@ left to say whose offsets it has. A mutant removes each part of the mask.
 `damage_to_random_values_costs_one_record_batch_and_is_never_served` damaged the middle of its file, and expected to lose 20 events. A run now ends there, so it lost none. It now damages the middle of a value, and expects the same 20.
 A new test damages every fifth byte, and sectors and pages throughout.
 
-The simulator's random workloads never stored deltas in 40 seeds, since their events compress. So a script damages all three replicas in one run, after a power cut. Its first draft cut the power before the run's index entries were synced, and lost events.
+The simulator's usual workloads never stored deltas in 40 seeds, since their events compress. So a script damages all three replicas in one run, after a power cut. Its first draft cut the power before the run's index entries were synced, and lost events.
 Recovery ends an open segment at the first damage after its last index entry, as it did before. So damage to the last synced events of every replica, together with a power cut of all, is not repaired.
+
+## A second reading
+
+It found no lost or wrong event. The changed test is as strict as it was, and the three mutants of the mask and the salt are caught.
+
+The usual seeds store no deltas for a second reason: their extents of 512 bytes cannot pay for two templates. `cargo xtask sim --deltas` now has random events and extents of 4 KiB. It is not among the mixed features, so no other seed changed.
+The fault suite's events were not relied on to be packed either. So most runs used a build that packs every run as deltas, whatever that saves.
+
+| build | what ran, with seeds from 8,300,000 | result |
+|---|---|---|
+| as it is | 750 seeds with `--deltas`: alone, and with a recovery, the tier, or compaction, bundles and transactions | All passed. |
+| always deltas | 1,790 seeds: usual, mixed, and with compaction, the tier, a recovery, backups, a standby, bundles or moves | All passed. |
+| always deltas | two minutes of the fault suite: flipped bits, bad sectors, short and deleted files, old and empty disks, and kills of all | No violation in 222,066 deliveries. |
+| always deltas | two backups under faults, and 45 s of compaction under faults | Both passed. |
+
+Kafka's clients were not part of these runs. A fetch gets its record batches from the same read of the store.
