@@ -64,3 +64,16 @@ The host took 43 s of CPU from the first of those rounds, and 15 from each of th
 - **An empty prefix is free.** `memcmp` was a quarter of a sum's profile, probably from an empty slice's dangling pointer. Its removal was not timed alone.
 
 The script is `lab/queries.py`, in the commit "lab: time exports and sums beside PostgreSQL and the main job".
+
+## Through the other libraries
+
+They only pass a query on, and fetch one page at a time. These are medians of three, in ms, for 500,000 rows of about 220 bytes,
+with `kore dev` and the client on six cores of a busy machine. In that sitting `kore table export` took 390 ms.
+
+| | Go | Java | TypeScript | Python |
+|---|--:|--:|--:|--:|
+| scan of every row | 970 | 940 | 1,450 | 3,100 |
+| sum | 106 | 105 | 97 | 115 |
+| last 50, by an index | 1.0 | 1.1 | 1.0 | 1.6 |
+
+We did not give them the Rust client's read-ahead. They create and drop indexes, but do not list them.

@@ -10,9 +10,6 @@ use crate::driver::Driver;
 
 type Matches = fn(&u64) -> bool;
 
-/// Whether the order with this number matches.
-type Holds = fn(&u64) -> bool;
-
 const ORDERS: u64 = 60;
 /// It has each kind of character that JSON escapes, and one beyond 16 bits.
 const ODD_NAME: &str = "a \"b\" \\ \n \u{1f4b3}";
