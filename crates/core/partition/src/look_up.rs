@@ -284,6 +284,15 @@ mod tests {
     }
 
     #[test]
+    fn without_a_snapshot_a_tombstone_is_freed_within_two_seconds() {
+        let mut state = two_rows();
+        let bytes = state.index_bytes(TABLE);
+        state.table_mut(TABLE).delete(b"b");
+        (1..=2).for_each(|second| tick(&mut state, second));
+        assert_eq!(state.index_bytes(TABLE), bytes / 2);
+    }
+
+    #[test]
     fn a_freed_tombstone_still_counts_as_a_change_and_ends_earlier_snapshots() {
         let (mut state, snapshot) = (two_rows(), ScanView::Snapshot(SnapshotId(1)));
         state.take_local_snapshot((SnapshotId(1), TABLE));
@@ -292,7 +301,9 @@ mod tests {
         assert_eq!(summary(read(&state, ScanView::Live, "/n = 1", 0)), Some((1, 0)));
         assert_eq!(summary(read(&state, ScanView::Live, "/n = 2", 0)), Some((0, 1)));
         assert_eq!(summary(read(&state, snapshot, "/n = 2", 0)), Some((1, 1)));
-        (1..=2).for_each(|second| tick(&mut state, second));
+        (1..=9).for_each(|second| tick(&mut state, second));
+        assert_eq!(summary(read(&state, snapshot, "/n = 2", 0)), Some((1, 1)), "a cut may be slow");
+        tick(&mut state, 10);
         assert_eq!(state.index_bytes(TABLE), bytes / 2);
         assert_eq!(summary(read(&state, ScanView::Live, "/n = 2", 0)), Some((0, 1)));
         assert_eq!(read(&state, snapshot, "/n = 2", 0), PageRead::Expired);

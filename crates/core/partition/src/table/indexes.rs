@@ -3,7 +3,7 @@
 //! - It is built a few slots at a time, while the table goes on changing. It holds exactly the rows
 //!   in the slots that it has visited, so it hears of each row that is written, moved or removed.
 //! - Once it is whole, each entry has the number of the last change to its row. A removed entry stays
-//!   for a second or two as a tombstone. So a reader can tell whether a range has changed since an
+//!   for some seconds as a tombstone. So a reader can tell whether a range has changed since an
 //!   earlier reading, and find the entries that a recent snapshot had.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +22,8 @@ use super::store::{RowStore, SlotId};
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 /// A tombstone stays for one or two of these, unless they all take more than [`TOMBSTONE_BYTES_MAX`].
 const TOMBSTONE_PERIOD: Duration = Duration::from_secs(1);
+/// The period while the table has a snapshot. Between distant nodes, a cut takes seconds to reach its reader.
+const SNAPSHOT_TOMBSTONE_PERIOD: Duration = Duration::from_secs(5);
 const TOMBSTONE_BYTES_MAX: usize = 4 << 20;
 /// The most tombstones that one tick frees.
 const FORGET_STEPS: usize = 256;
@@ -219,9 +221,10 @@ impl SecondaryIndex {
     }
 
     /// Frees some tombstones that are old enough.
-    pub(super) fn tick(&mut self, now: Instant) {
+    pub(super) fn tick(&mut self, now: Instant, has_snapshot: bool) {
         let Tombstones { due, period, .. } = &mut self.tombstones;
-        if now - period.0 >= TOMBSTONE_PERIOD {
+        let length = if has_snapshot { SNAPSHOT_TOMBSTONE_PERIOD } else { TOMBSTONE_PERIOD };
+        if now - period.0 >= length {
             *due = std::mem::replace(period, (now, self.changes)).1;
         }
         self.forget(FORGET_STEPS);

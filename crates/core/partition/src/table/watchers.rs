@@ -33,7 +33,8 @@ impl Table {
                 ));
             }
         }
-        self.indexes.iter_mut().for_each(|it| it.tick(now));
+        let has_snapshot = self.newest_mark().is_some();
+        self.indexes.iter_mut().for_each(|it| it.tick(now, has_snapshot));
         self.update_watched();
     }
 
