@@ -121,6 +121,11 @@ impl Names {
         format!("{}.ordered", self.bank).into()
     }
 
+    /// The table in which this recorder looks up rows by an index.
+    pub fn indexed(&self) -> Name {
+        format!("{}.indexed", self.bank).into()
+    }
+
     /// Another recorder may get there first.
     async fn create(&self, client: &Client) -> Result<Arc<ClusterMap>, Error> {
         let unless_taken = |result| match result {
@@ -132,6 +137,7 @@ impl Names {
         }
         unless_taken(client.create_table(self.bank.clone()).await)?;
         unless_taken(client.create_ordered_table(self.ordered_bank(), None).await)?;
+        unless_taken(client.create_table(self.indexed()).await)?;
         let (table, stream) = (self.timers.clone(), self.timer_changes.clone());
         unless_taken(client.create_table_with_changes(table, stream, Retention::default()).await)?;
         unless_taken(

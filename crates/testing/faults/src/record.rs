@@ -48,6 +48,7 @@ impl Args {
 
         eprintln!("{} audit", clients.recorder.now());
         let ended = load.end().await.and(load.scans.judge().await.map(drop));
+        let ended = ended.and(load.look_ups.judge().await.map(drop));
         let ended = ended.and(load.timers.judge().await.map(drop));
         let audited = ended.and(audit::run(&clients).await).and(load.drain().await);
         clients.recorder.flush()?;

@@ -213,6 +213,7 @@ async fn conclude(lab: &mut Lab) -> Result<()> {
     let races = lab.load.key_races.judge().await.context("in the races for a stream's keys");
     let ended = lab.load.end().await;
     let scans = lab.load.scans.judge().await.context("in the scans of the transfers");
+    let pages = lab.load.look_ups.judge().await.context("in the look-ups in an index");
     let timers = lab.load.timers.judge().await.context("in the timers and their change stream");
     let relayed = match &mut lab.load.relay {
         Some(relay) => Some(relay.judge().await.context("in Kafka's transactions")),
@@ -223,6 +224,7 @@ async fn conclude(lab: &mut Lab) -> Result<()> {
     tiered?;
     ended?;
     say!(lab, "every scan that ended was of one instant: {:?}", scans?);
+    say!(lab, "each of {} pages of an index was of one instant", pages?);
     say!(lab, "no key was split between a producer and native batches: {:?}", races?);
     let timers = timers?;
     say!(lab, "the change stream folds to its table: {timers:?}");

@@ -6,6 +6,7 @@ mod consumers;
 mod groups;
 mod kafka;
 mod key_races;
+mod look_ups;
 mod native_member;
 mod probes;
 mod raw;
@@ -29,6 +30,7 @@ use self::actor::Actor;
 use self::consumers::Consumers;
 use self::groups::Groups;
 use self::key_races::KeyRaces;
+use self::look_ups::LookUps;
 use self::relay::Relay;
 use self::snapshot_scans::SnapshotScans;
 use self::timers::Timers;
@@ -42,6 +44,7 @@ pub struct Load {
     pub clients: Arc<Clients>,
     pub timers: Timers,
     pub scans: SnapshotScans,
+    pub look_ups: LookUps,
     pub key_races: KeyRaces,
     /// There is none without Kafka's clients.
     pub relay: Option<Relay>,
@@ -93,10 +96,12 @@ impl Load {
             (Consumers::start(&stage), Groups::start(&clients, drivers, rate / 3));
         let timers = Timers::start(&clients, seed);
         let scans = SnapshotScans::start(&clients, seed);
+        let look_ups = LookUps::start(&clients);
         Self {
             clients,
             timers,
             scans,
+            look_ups,
             key_races,
             relay,
             rate,
