@@ -27,7 +27,7 @@ Snapshots, the order of keys and indexes all hear of a write behind one flag, so
 | two rounds whose rows are compared | It misses a row that came and went. |
 | **stamps** | One round as a rule, and no pause. |
 
-Each entry has the number of its row's last change, and a removed entry stays for a second or two as a tombstone. A group reports the highest number in what it examined, and how many changes it has had.
+Each entry has the number of its row's last change, and a removed entry stays for a second or two as a tombstone, or five to ten while the table has a snapshot. A group reports the highest number in what it examined, and how many changes it has had.
 The merging node compares the first with a count that it had learned *before the attempt began*. If none is higher, every part is what its group held at that beginning, since a part also waits for the earlier intents that write into or out of its range.
 The node keeps the counts between look-ups, so the first attempt usually passes. A count is that of one build on one replica, so after a failover the first attempt fails.
 
@@ -53,3 +53,11 @@ One request for each node would save most of the messages. That was not built.
 - While the merchant got 100, 500 and 2,000 orders a second, its last 50 took 1.3, 1.9 and 4.5 ms, with a p99 of 5, 9 and 23 ms. Commits took under a millisecond there. Slower ones hold intents for longer, so a range is hot at a lower rate.
 - An index took 88 to 94 bytes a row by its own estimate, and 3.5 to 4.5 s to build.
 - With two indexes, batches of one put and one event kept 0.57, 0.87 and 0.39 of their rate in three alternating pairs. The rate without varied from 52,000 to 102,000 a second, so this says only that the goal of 0.7 is not shown.
+
+## A second reading
+
+- **Between distant nodes, a hot range could never be read.** Its snapshot's tombstones were freed before the cut had reached its reader. With round trips of 300 ms and six writers, every look-up failed, even with 40 s. They now stay five times as long while the table has a snapshot, and the page takes 24 s. At 150 ms it took 7 s before the change. Fewer than eight tries might shorten both, and that was not tried.
+- **A build after a restart waits above 82% of memory,** like any other, though writes go on to 85%. So an index that grew into that band does not come back until there is room. This was found by reading, and stays: its look-ups are refused, and say why.
+- The fault suite now checks each page against the batches of one writer, while the index is dropped and built again.
+- Real nodes agreed with a model through deletes, expiries, counters, keys of 4 KB, fields of about 512 bytes, deeply nested values and rebuilds. No edited cursor harmed a node. All ten mutants were caught.
+- 559 of 560 fresh seeds passed. At `1db1a313`, seed 8703028 with `--backups --indexed` fails the check of clocks: a node's date is 294 ms ahead, a minute after most machines were paused. Its cause was not found.
