@@ -17,7 +17,8 @@ use crate::local_message::LocalMessage;
 use crate::outbox::{Outbox, is_small};
 use crate::shard::LeaderRoutes;
 use crate::state::{
-    CatchUpBudget, DiskTrust, Limits, LogFill, LogGauge, PeerHealth, ScanBudget, returned_groups,
+    CatchUpBudget, DiskTrust, ExportBudget, Limits, LogFill, LogGauge, PeerHealth, ScanBudget,
+    returned_groups,
 };
 use crate::wal::{LOG_BYTES_PER_ROW_BYTE, REWRITE_AGE, REWRITE_SIZES, WalLocation, WorkerWal};
 use crate::{
@@ -69,6 +70,7 @@ pub(crate) struct WorkerState {
     pub routes: LeaderRoutes,
     pub rng: ChaCha8Rng,
     pub scan_budget: ScanBudget,
+    pub export_budget: ExportBudget,
     pub look_up_budget: ScanBudget,
     pub read_budget: ReadBudget,
 }
@@ -117,6 +119,7 @@ impl WorkerState {
             outbox: Outbox::default(),
             rng,
             scan_budget: ScanBudget::default(),
+            export_budget: ExportBudget::default(),
             look_up_budget: ScanBudget::default(),
             read_budget: ReadBudget::new(0, []),
         }

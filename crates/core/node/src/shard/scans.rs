@@ -3,6 +3,7 @@
 //! A page of a scan costs as much as a thousand gets. So all of a shard's scans share a budget of
 //! steps, which is renewed every few milliseconds, and those that find it spent wait. A shard that has
 //! little else to do renews it as soon as it has read its other inputs. See `journal/scans.md`.
+//! Exports and sums get less of that the more the shard commits. See `journal/queries.md`.
 //!
 //! An unordered table's index gives way to writers. Once the node has no memory to spare, the index is
 //! freed whole, and its scans are refused meanwhile.
@@ -47,6 +48,8 @@ const EVICTION_PAUSE: Duration = Duration::from_secs(2);
 pub(super) const SCANS_MAX: usize = 32;
 /// A page that has met an expired row is read again after a quarter of its wait so far, or after this.
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
+/// A page of an export or a sum gives way to commits for a quarter of its time, and at most for this.
+const GIVING_WAY_MAX: Duration = Duration::from_secs(1);
 /// Prepares are held back for at most this, plus twice as long as the scan has waited.
 const DRAIN_MIN: Duration = Duration::from_millis(20);
 
@@ -62,6 +65,8 @@ pub(super) struct PendingScan {
     /// When it first met an expired row. That may stay for long, if its end is in doubt.
     blocked: Option<Instant>,
     retry_at: Instant,
+    /// When it no longer gives way to commits.
+    gives_way_until: Option<Instant>,
     /// When it first waited for an intent.
     waits_since: Option<Instant>,
     /// Whether the present [`Drain`] is for it.
@@ -106,6 +111,7 @@ impl PendingScan {
             basis,
             blocked: None,
             retry_at: Instant::default(),
+            gives_way_until: None,
             waits_since: None,
             is_draining: false,
         }
@@ -136,7 +142,7 @@ impl Scanner {
         let mut blocked_count = scans.iter().filter(|it| it.blocked.is_some()).count();
         let may_drain = self.drain.is_none() && now >= self.rests_until;
         scans.retain_mut(|pending| {
-            let PendingRead { caller, query, .. } = &pending.read;
+            let PendingRead { caller, query, deadline, .. } = &pending.read;
             let ReadQuery::Scan(table, scan) = query else { unreachable!("these are all scans") };
             let budget = match scan.query.index {
                 Some(_) => &mut cx.state.look_up_budget,
@@ -147,6 +153,13 @@ impl Scanner {
             }
             let is_ordered = cx.state.map.catalog.ordered_tables.contains(table);
             let added_up = snapshot_to_add_up(scan, *table, is_ordered);
+            let is_export = added_up.is_some() || is_export(scan, *table, is_ordered);
+            if is_export && !cx.state.export_budget.has_room(now) {
+                let timeout = GIVING_WAY_MAX.min((now.max(*deadline) - now) / 4);
+                if now < *pending.gives_way_until.get_or_insert(now + timeout) {
+                    return true;
+                }
+            }
             let needs_index =
                 !scan.counts_whole_table() && added_up.is_none() && scan.query.index.is_none();
             let is_evicted = matches!(self.indexes.get(table), Some(IndexUse::Evicted(_)));
@@ -181,9 +194,13 @@ impl Scanner {
                 self.indexes.extend(needs_index.then_some((*table, IndexUse::Scanned(now))));
             }
             match read {
-                PageRead::Found(page, _) => {
+                PageRead::Found(page, steps) => {
                     // An export keeps every shard at its budget, and its rows are sent by the shards too.
                     cx.state.scan_budget.spend(if is_ordered { 0 } else { page.rows.len() });
+                    if is_export {
+                        let (steps, logged) = (steps + page.rows.len(), cx.state.wal.written());
+                        cx.state.export_budget.spend(steps, now, logged);
+                    }
                     let response = self.finish_page(page, *table, scan, state, cx);
                     cx.reply(*caller, response)
                 }
@@ -302,6 +319,12 @@ impl Scanner {
             !state.release_scan_index(table) || is_refused
         });
     }
+}
+
+/// Whether the scan walks all partitions of a user's table that is not ordered, as no request's path does.
+fn is_export(scan: &Scan, table: TableId, is_ordered: bool) -> bool {
+    let is_narrow = scan.routing_key.is_some() || scan.query.index.is_some();
+    !(is_narrow || is_ordered || table.is_internal() || scan.counts_whole_table())
 }
 
 /// Whether the table's index gives way to writers. Kore's own tables keep theirs, because

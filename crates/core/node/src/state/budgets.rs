@@ -21,6 +21,11 @@ const BUDGET_PERIOD: Duration = Duration::from_millis(5);
 /// A shard is idle below this many inputs and logged bytes in a millisecond. Its scans alone make about a
 /// third of the inputs, and one small batch in a period exceeds the bytes.
 const IDLE_PER_MS: Activity = Activity { inputs: 30, logged_bytes: 32 };
+/// For each this many bytes that a shard logs in a millisecond, a step costs one more of an [`ExportBudget`].
+const LOGGED_BYTES_PER_PRICE: u64 = 512;
+const PRICE_MAX: u64 = 10;
+/// The rate of logging is judged over at least this long, so that a pause in the writes is no lull.
+const PRICE_PERIOD: Duration = Duration::from_millis(100);
 
 /// What a shard has done since it started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,6 +83,35 @@ impl ScanBudget {
     }
 }
 
+/// Slows exports and sums as the shard's commits grow, because they keep every shard at work at once.
+/// They need room in the [`ScanBudget`] too.
+#[derive(Debug, Default)]
+pub(crate) struct ExportBudget {
+    steps: ScanBudget,
+    price: u64,
+    /// When the price was set, and the bytes that the shard had then logged.
+    priced: (Instant, u64),
+}
+
+impl ExportBudget {
+    pub fn has_room(&mut self, now: Instant) -> bool {
+        self.steps.has_room(now)
+    }
+
+    /// A page that could wait no longer is free, so the debt is never more than that of one page.
+    pub fn spend(&mut self, steps: usize, now: Instant, logged_bytes: u64) {
+        let (elapsed, logged) = (now - self.priced.0, logged_bytes - self.priced.1);
+        if elapsed >= PRICE_PERIOD {
+            let per_ms = logged / elapsed.as_millis() as u64;
+            self.price = PRICE_MAX.min(per_ms / LOGGED_BYTES_PER_PRICE);
+            self.priced = (now, logged_bytes);
+        }
+        if self.has_room(now) {
+            self.steps.spend(steps * self.price as usize);
+        }
+    }
+}
+
 /// A token bucket for the old entries that one worker sends.
 #[derive(Debug, Default)]
 pub(crate) struct CatchUpBudget {
@@ -123,5 +157,20 @@ mod tests {
         };
         let periods = [(1, 0), (2, 500), (3, 500), (4, 0)];
         assert_eq!(periods.map(|(number, bytes)| steps_in_a_period(number, bytes)), [10, 1, 1, 10]);
+    }
+
+    #[test]
+    fn an_export_gets_fewer_pages_the_more_the_shard_logs() {
+        let pages_in_a_second = |logged_per_ms: u64| {
+            let mut budget = ExportBudget::default();
+            let is_served = |&ms: &u64| {
+                let now = Instant::default() + Duration::from_millis(ms);
+                let has_room = budget.has_room(now);
+                budget.spend(RaftGroupState::SCAN_STEPS_MAX, now, ms * logged_per_ms);
+                has_room
+            };
+            (1000..2000).filter(is_served).count()
+        };
+        assert_eq!([0, 300, 2048, 1 << 20].map(pages_in_a_second), [1000, 1000, 50, 20]);
     }
 }

@@ -6,7 +6,7 @@ mod health;
 mod limits;
 mod log_fill;
 
-pub(crate) use self::budgets::{Activity, CatchUpBudget, ScanBudget};
+pub(crate) use self::budgets::{Activity, CatchUpBudget, ExportBudget, ScanBudget};
 pub(crate) use self::disk::{DiskTrust, gained_groups, returned_groups};
 pub(crate) use self::health::PeerHealth;
 pub(crate) use self::limits::Limits;
