@@ -124,25 +124,32 @@ impl Api {
     async fn page_from_follower(&self, scan: &Scan, deadline: Instant) -> Option<Response> {
         let (map, client) = (self.node.view.map(), &self.forwarder.client());
         let holders = map.placement_of(scan.partition).holders();
-        let mut followers = Vec::from_iter(holders.filter(|&it| it != self.node.id)).into_iter();
+        let followers = Vec::from_iter(holders.filter(|&it| it != self.node.id));
         // The caller must hear that the snapshot is gone before its own deadline.
         let timeout = (deadline - Instant::now()) / 2;
-        let (mut asked, mut refusal) = (FuturesUnordered::new(), None);
-        loop {
-            asked.extend(followers.next().map(|it| client.scan_at(it, scan.clone(), timeout)));
-            let Ok(answer) = tokio::time::timeout(NEXT_FOLLOWER_DELAY, asked.next()).await else {
-                continue;
-            };
-            match answer {
-                None => return refusal,
-                Some(page @ Some(Response::Scanned(_))) => return page,
-                Some(
-                    busy @ Some(Response::NotAttempted(
-                        NotAttempted::Busy { .. } | NotAttempted::NearLimit { .. },
-                    )),
-                ) => refusal = busy,
-                Some(_) => {}
-            }
+        let ask = |follower| client.scan_at(follower, scan.clone(), timeout);
+        first_page(Vec::from_iter(followers.into_iter().map(ask))).await
+    }
+}
+
+/// Makes these calls in turn, until one gives a page. A page on which a sum starts again is the last
+/// resort, or a sum whose follower is slow now and then would never end.
+async fn first_page(calls: Vec<impl Future<Output = Option<Response>>>) -> Option<Response> {
+    let (mut calls, mut asked) = (calls.into_iter(), FuturesUnordered::new());
+    let (mut refusal, mut restart) = (None, None);
+    loop {
+        asked.extend(calls.next());
+        let Ok(answer) = tokio::time::timeout(NEXT_FOLLOWER_DELAY, asked.next()).await else {
+            continue;
+        };
+        let Some(answer) = answer else { return refusal.or(restart) };
+        match &answer {
+            Some(Response::Scanned(page)) if page.is_restarted => restart = answer,
+            Some(Response::Scanned(_)) => return answer,
+            Some(Response::NotAttempted(
+                NotAttempted::Busy { .. } | NotAttempted::NearLimit { .. },
+            )) => refusal = answer,
+            _ => {}
         }
     }
 }
@@ -257,5 +264,24 @@ async fn send(client: &Client, step: SnapshotRequest, timeout: Duration) -> Opti
     match client.call(Request::Snapshot(step.into()), timeout).await {
         Response::Snapshot(answer) => Some(*answer),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::ScanPage;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_sum_starts_again_only_if_no_follower_can_go_on_with_it() {
+        let page = |is_restarted| {
+            Some(Response::Scanned(ScanPage { is_restarted, ..ScanPage::default() }.into()))
+        };
+        let first = |answers: [_; 2]| first_page(answers.map(std::future::ready).into());
+        assert_eq!(first([page(true), page(false)]).await, page(false));
+        assert_eq!(first([page(true), None]).await, page(true));
+        let busy = Some(Response::NotAttempted(BUSY));
+        assert_eq!(first([page(true), busy.clone()]).await, busy);
     }
 }
