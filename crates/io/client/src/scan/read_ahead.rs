@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::RemoteHandle;
@@ -14,6 +15,8 @@ use tokio::time::Instant;
 
 use super::{ScanCursor, TablePage, WIDTH_MAX, whole};
 use crate::{Client, Error};
+
+const RENEWAL_GAP: Duration = Duration::from_secs(1);
 
 /// A scan that is under way. Dropping it ends its calls.
 pub(super) struct ReadAhead {
@@ -24,6 +27,7 @@ pub(super) struct ReadAhead {
     /// The partitions that have not been begun.
     waiting: Range<u32>,
     turns: VecDeque<Turn>,
+    renewed: Instant,
 }
 
 /// The next page of a walk over some partitions.
@@ -51,7 +55,8 @@ impl ReadAhead {
             is_serial = page.is_merged;
         }
         let waiting = if is_serial { 0..0 } else { all.clone() };
-        let mut ahead = Self { client, scan: scan.into(), start, waiting, turns: VecDeque::new() };
+        let (scan, turns, renewed) = (scan.into(), VecDeque::new(), Instant::now());
+        let mut ahead = Self { client, scan, start, waiting, turns, renewed };
         match is_serial {
             true => ahead.ask(ahead.start.clone(), all),
             false => (0..WIDTH_MAX).for_each(|_| ahead.begin_partition()),
@@ -69,11 +74,25 @@ impl ReadAhead {
             Err(_) if is_old => self.client.walk(&self.scan, cursor, partitions.clone()).await?,
             page => page?,
         };
+        let partition = partitions.start;
         match page.next.take() {
             Some(cursor) => self.ask(cursor, partitions),
             None => self.begin_partition(),
         }
+        self.renew_lease(partition).await;
         Ok(Some((page, self)))
+    }
+
+    /// A slow caller may take pages that were read ahead for longer than the snapshot's lease, while the
+    /// nodes hear nothing. So this asks for a partition's count, which reads no rows.
+    async fn renew_lease(&mut self, partition: u32) {
+        let is_needed = self.start.snapshot.is_some() && !self.turns.is_empty();
+        if is_needed && self.renewed.elapsed() >= RENEWAL_GAP {
+            let count = Scan::new(self.scan.table.clone()).with_detail(ScanDetail::Count);
+            // If the snapshot is gone, the next page that needs it says so.
+            _ = self.client.read_page(self.start.start_of(partition).apply_to(&count, 0)).await;
+            self.renewed = Instant::now();
+        }
     }
 
     fn begin_partition(&mut self) {

@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use kore_client::{Error, ScanCursor};
+use kore_local::Options;
 use kore_model::{Batch, Invalid, Key, NotAttempted, PartitionId, Scan, ScannedRow, limits};
 use serde_json::Value;
 
@@ -92,6 +93,32 @@ async fn a_snapshot_lasts_while_it_is_read_and_then_expires() {
     kore.run(&scan).failed(4, &["snapshot is gone", "--lease"]);
     let answer = kore.http(0).get(&format!("/v1/tables/orders/rows?cursor={idle}")).await;
     assert_eq!(answer.json(410)["reason"], "snapshot_expired");
+}
+
+/// Only the last partition has more than was read ahead, and its turn comes after the lease would end.
+#[tokio::test]
+async fn a_snapshot_lasts_while_a_slow_caller_takes_pages_that_were_read_ahead() {
+    let kore = Kore::start_with(Options { partitions: 16, ..Kore::options(1) }).await;
+    let rows = ["a", "b"].map(|name| kore.key_on(15, name));
+    kore.client
+        .commit(rows.into_iter().fold(Batch::new(), |it, row| it.put(row, "v")))
+        .await
+        .unwrap();
+    let lease = limits::SNAPSHOT_LEASE_MIN;
+    let (mut last, mut has_stalled) = (Instant::now(), false);
+    let mut note_page = || {
+        has_stalled |= std::mem::replace(&mut last, Instant::now()).elapsed() > lease / 2;
+    };
+    let pages = kore.client.scan_pages(Scan::new(TABLE).with_lease(lease).with_limit(1));
+    let pages = pages.inspect(|_| note_page()).and_then(async |page| {
+        tokio::time::sleep(lease / 8).await;
+        Ok(page.rows)
+    });
+    match pages.try_concat().await {
+        Ok(rows) => assert_eq!(rows.len(), 2),
+        // On a busy machine, the caller may really be away for as long as the lease.
+        Err(error) => assert!(has_stalled && error == Invalid::SnapshotExpired.into(), "{error}"),
+    }
 }
 
 #[tokio::test]
