@@ -116,7 +116,7 @@ impl ReadQueue {
 
     /// Whether any read waits for an intent to be resolved.
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty() || !self.scans.is_empty()
+        !self.waiting.is_empty() || !self.scans.iter().all(PendingScan::only_gives_way)
     }
 
     /// Answers the reads that can be answered, and returns those that must go through the log.

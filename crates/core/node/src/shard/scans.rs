@@ -122,6 +122,11 @@ impl PendingScan {
         self.blocked.is_some() && state.has_doubts()
     }
 
+    /// Whether it has waited for commits to have their turn, and for nothing that an entry would end.
+    pub fn only_gives_way(&self) -> bool {
+        self.gives_way_until.is_some() && self.waits_since.is_none() && self.blocked.is_none()
+    }
+
     /// Takes the present time if the log has a new basis, because the rows may have moved.
     pub fn follow_retime(&mut self, state: &RaftGroupState, time: ReadTime) {
         if self.basis != state.time_basis() || !self.time.is_settled() || !time.is_settled() {
