@@ -1,7 +1,7 @@
 # Filters, sums and fast exports
 
 **A query is part of a scan, and runs on the shards. A sum reads a snapshot in the order of its slots, with no index.
-An export reads 16 partitions ahead, and a shard that logs nothing gives scans all its time.**
+An export reads 16 partitions ahead, and a shard that logs nothing gives scans all its time. The more it logs, the less they get.**
 
 ## The problem
 
@@ -53,6 +53,26 @@ Beside 55,000 order updates a second on the same table, with sums or exports bac
 
 The host took 43 s of CPU from the first of those rounds, and 15 from each of the others. **Neither meets the target of 20 ms.**
 
+## Giving way to commits
+
+After those figures, exports and sums got a budget of their own. A step's price rises by one for each 512 bytes that the shard logs in a
+millisecond, up to ten. A page gives way for at most a quarter of its time, or 1 s. Meanwhile it no longer counts as a read that waits,
+which made the leader propose each command at once. Slices bounded by time would need a clock in the core, and reading fewer partitions
+would rest on each client.
+
+On six cores beside 8,000 updates a second, an export of 500,000 rows took about 11 s where it had taken under 2, and a sum 3 s against 0.35.
+**The gain in p99 is not established.** Other work filled those cores, and the p99 with no scan at all ran from 14 ms to timeouts.
+Beside exports it was 25, 123 and timeouts with the budget, and 18, 59 and twice timeouts without. Those runs lack the change to waiting reads.
+
+## What a second reader found
+
+- **A slow reader lost its snapshot.** Near its end, an export took up to 15 pages that it had read ahead, and asked the nodes nothing.
+  With a lease of 10 s and a page every 2 to 3 s, it failed after 229 of 360 rows. It now renews the lease at most once a second.
+- **A sum could start again without end,** if its leader lacked the snapshot and two followers took turns to answer first.
+  A page that starts again is now the last resort. This was found by reading, and was not reproduced on real processes.
+- No sum was wrong: in 13 fault scenarios, in 100 fresh seeds, beside overwrites, deletes and expiry, or over 23 odd values.
+  Go, Java, Python and TypeScript agreed on routed, live, bounded and ordered totals. Edited cursors and rights were only read.
+
 ## Wrong guesses
 
 - **A shard with few inputs is idle.** A slowed shard batches more, and so has fewer. At 8,000 updates a second on six cores, sums
@@ -60,7 +80,6 @@ The host took 43 s of CPU from the first of those rounds, and 15 from each of th
 - **The old budget protects commits.** It had, only because an export used one shard at a time. After the figures above, sorting a key
   was made to cost four steps and a row two. On six noisy cores at 8,000 updates a second, exports then added 12, 2 and 7 ms to the median,
   against 9, 18 and 14, and took 1.5 times as long. The p99 showed no clear gain, and a fourth run, on an overloaded machine, added 29.
-  What else delays commits is not known. Fewer partitions at once, or slices bounded by time, are untried.
 - **An empty prefix is free.** `memcmp` was a quarter of a sum's profile, probably from an empty slice's dangling pointer. Its removal was not timed alone.
 
 The script is `lab/queries.py`, in the commit "lab: time exports and sums beside PostgreSQL and the main job".
