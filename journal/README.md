@@ -205,7 +205,7 @@ Read these five first:
 | [mutants-and-models](mutants-and-models.md) | How do we know that the tests can fail? | Known bugs are planted in a scratch copy, and each must be caught. A model checker runs the real commit protocol. | Stands. |
 | [ci-stages](ci-stages.md) | How does CI take half the time? | Its stages run side by side, each with a share of the cores. | Stands. |
 | [sound-ci](sound-ci.md) | How does CI fail only for a wrong change? | It checks for room, owns its files, skips nothing, and judges each run by itself. | Stands, with parts not done. |
-| [promise-list](promise-list.md) | What does the independent check hold Kore to? | 270 numbered promises. | Stands. |
+| [promise-list](promise-list.md) | What does the independent check hold Kore to? | 278 numbered promises. | Stands. |
 | [fault-suite](fault-suite.md) | How are real processes judged? | From what clients sent and got back, both by row versions and by Porcupine. | Stands. |
 
 ## Benchmarks

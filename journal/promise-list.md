@@ -382,3 +382,14 @@ Each of these also says what checks it. *Episodes* and *rules* are the independe
 268. Each of the five libraries uses a row from a get in one round trip only once a quorum has confirmed it. *(protocol; sdk/README, The conformance suite)* Checked by the conformance suite's `fast_gets.rs`, against scripted nodes. The rule `stale-read` checks the nodes' side, with a client of its own.
 269. A disk that stalls for a second and recovers moves no leader. *(operating)* Checked by the simulator's `slow_disks.rs`.
 270. KafkaJS and old sarama publish no late record batch, even in a topic that was made again. They may have to abort. *(kafka-transactions)* Checked by the races of `kore-transactions`, and the simulator's `--transactions`.
+
+## AJ. Queries, indexes, batches of reads and held calls
+
+271. A filtered scan, a count and a sum are each of one instant, however many pages they have. They have every batch that was acknowledged before they began, and all of any other or none of it. *(tables, Scans)* Checked by the rules `filter` and `sum`, over HTTP.
+272. Numbers compare exactly, and sums are exact, even of decimals. A row with no scalar at a condition's path is left out, and counted. *(tables, Filters and sums)* Checked by the rule `sum`, for two decimal places and rows that are not JSON.
+273. Each page of a look-up is of one instant, has every batch that was acknowledged before it began, and is in the order of the index's fields and then of the keys. *(modelling, Indexes)* Checked by the rule `look-up`, for first pages over HTTP.
+274. An index is built while writes go on, and again after a restart. No look-up is answered from one that is not whole. *(modelling, Indexes)* Checked by the rule `look-up`, for tables of 16 rows.
+275. A look-up's cursor never expires. Backups and standbys have the definitions of indexes. A build waits while its node is above 82% of its memory limit. *(modelling, Indexes)* The independent check does not cover it.
+276. A batch that only reads sees one instant, though it is usually not logged. *(commit, Reads)* Checked by the rules `cycle`, `stale-read` and `wrong-sum`.
+277. A small batch of reads with no request ID, and a list of names, are served on full disks. *(CHANGELOG, What you will notice)* The independent check does not cover it.
+278. A library holds the excess of an overload unsent, so a short one only delays calls. A held call never takes the place of a new one, and fails as `busy` shortly before its timeout. *(api, Overload)* The independent check does not cover it, since it uses no library.

@@ -24,7 +24,7 @@ func (l *Load) beginProbes() {
 	if l.era != "" {
 		return
 	}
-	for _, probe := range []func(){l.probeQuota, l.probeTraces, l.probeOccupiedGroup, l.probeCursor, l.probePageSize, l.probeLiveSums, l.probeVersions,
+	for _, probe := range []func(){l.probeQuota, l.probeTraces, l.probeOccupiedGroup, l.probeCursor, l.probePageSize, l.probeLiveSums, l.probeVersions, l.probeQueries,
 		l.probeKeyPlacement, l.probeSequences, l.probeKafkaLimits, l.probeNewProtocol,
 		l.probeRetainedBytes, l.probeRetainedAge, l.probeLiveKeys, l.probeLiveKeys, l.probeConditionOrder} {
 		l.writer(1, 3*second, probe)

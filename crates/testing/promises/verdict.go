@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-const promiseCount = 270
+const promiseCount = 278
 
 // rules gives the promises that each rule tests, and that a violation of it breaks.
 var rules = map[string][]int{
@@ -161,6 +161,9 @@ var rules = map[string][]int{
 	"trace":                      {247},
 	"find-by-key":                {249},
 	"not-upgraded":               {254},
+	"filter":                     {2, 271},
+	"sum":                        {2, 271, 272},
+	"look-up":                    {2, 273, 274},
 }
 
 // borrowed gives promises that other rules test, in a run that has some feature or has done something.
@@ -170,6 +173,7 @@ var borrowed = []struct {
 	promises []int
 }{
 	{"", []string{"lost", "torn", "cycle", "stale-read"}, []int{108}},
+	{"", []string{"cycle", "stale-read", "wrong-sum"}, []int{276}},
 	{"", []string{"expired-early", "retention", "window"}, []int{127}},
 	{"", []string{"invented", "delivery-differs", "kafka-delivery-differs"}, []int{171, 172}},
 	{withNoNTP, []string{"expired-early", "outlived-ttl"}, []int{129, 132}},
