@@ -24,6 +24,7 @@ use super::leader_state::BUSY;
 use super::overload_gate::{MESSAGES_PER_ITERATION, OverloadGate, SLOW_SYNC};
 use super::raft_group_replica::RaftGroupReplica;
 use super::replica_table::ReplicaTable;
+use super::unlogged_reads::is_small_read;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
@@ -96,7 +97,7 @@ impl AdmissionQueue {
             partition: to,
             is_read: match &request.body {
                 JobBody::Read(_) | JobBody::UnconfirmedRead(_) | JobBody::FollowerPage(..) => true,
-                JobBody::Batch(plan) => plan.only_reads(),
+                JobBody::Batch(plan) => is_small_read(plan),
                 _ => false,
             },
         };

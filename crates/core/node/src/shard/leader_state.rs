@@ -29,6 +29,7 @@ use crate::envelope::PeerMessage;
 use crate::job::{JobBody, ReadQuery};
 use crate::letter::LetterSource;
 use crate::replica::RaftGroup;
+use crate::state::LogFill;
 use crate::{Caller, Effect};
 
 /// How often the leader looks for expired rows and dropped collections, and so how late an expiry
@@ -128,10 +129,11 @@ impl LeaderState {
                         }
                         None => cx.refuse(caller, refusal),
                     },
-                    None if self.unlogged.takes(&plan) => {
+                    None if plan.only_reads() => {
                         let ours = self.source(state, cx);
                         let batch = ReadingBatch { caller, plan, deadline };
-                        self.unlogged.begin(batch, self.term, ours, cx)
+                        let declined = self.unlogged.begin(batch, self.term, ours, cx);
+                        self.lock_and_read(declined, state, cx);
                     }
                     None => self.coordinate(Requester::Batch(caller), plan, deadline, state, cx),
                 }
@@ -278,6 +280,7 @@ impl LeaderState {
         self.lock_and_read(declined, state, cx);
     }
 
+    /// The batches may have been admitted as reads, which do not wait for room in the log.
     fn lock_and_read(
         &mut self,
         batches: impl IntoIterator<Item = ReadingBatch>,
@@ -285,7 +288,11 @@ impl LeaderState {
         cx: &mut Context,
     ) {
         for ReadingBatch { caller, plan, deadline } in batches {
-            self.coordinate(Requester::Batch(caller), plan, deadline, state, cx);
+            if cx.log_fill() == LogFill::Roomy {
+                self.coordinate(Requester::Batch(caller), plan, deadline, state, cx);
+            } else {
+                cx.refuse(caller, BUSY);
+            }
         }
     }
 
@@ -485,4 +492,40 @@ fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
     let horizon = now + cx.state.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
     matches!(lifetime, Some(IdLifetime::Generated { created }) if created > horizon)
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{Response, TableId};
+    use kore_partition::RowKey;
+
+    use super::*;
+    use crate::WorkerId;
+    use crate::fixture::{NOW, worker_state};
+    use crate::local_message::LocalMessage;
+
+    /// Nobody answers the batch's questions, so it must lock once it is overdue.
+    #[test]
+    fn a_batch_of_reads_takes_no_lock_while_the_log_is_crowded() {
+        for fill in [LogFill::Roomy, LogFill::Crowded] {
+            let worker = &mut worker_state(WorkerId(1));
+            worker.clock = Some(kore_time::NodeTime::of_wall(NOW.wall, NOW.instant));
+            worker.log_gauge.learn(&LocalMessage::LogFill(WorkerId(2), fill), WorkerId(1));
+            let layout = worker.map.layout();
+            let state = RaftGroupState::new(RaftGroupId(0), layout, worker.map.settings.id_window);
+            let cx = &mut Context { now: NOW, state: worker, effects: &mut Vec::new() };
+            let mut leader = LeaderState::new(Term(1), &state, cx);
+            let plan = BatchPlan::read(layout, RowKey { table: TableId(1), bytes: "key".into() });
+            let (body, deadline) = (JobBody::Batch(plan.into()), Instant(u64::MAX));
+            leader.submit(Caller(1), body, deadline, LogIndex(0), &state, cx);
+            assert_eq!(leader.batches_in_flight(), 0);
+            cx.now.instant = NOW.instant + Duration::from_secs(1);
+            leader.tick(&state, cx);
+            let is_refused = cx.effects.iter().any(|it| {
+                matches!(it, Effect::Reply { response, .. } if *response == Response::NotAttempted(BUSY))
+            });
+            let expected = if fill == LogFill::Roomy { (1, false) } else { (0, true) };
+            assert_eq!((leader.batches_in_flight(), is_refused), expected);
+        }
+    }
 }

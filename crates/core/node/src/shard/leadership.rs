@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message};
-use kore_model::{Instant, NotAttempted, PartitionId, RaftGroupId, Term, TierCommand};
+use kore_model::{Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Term, TierCommand};
 use kore_partition::{RaftGroupCommand, TimeBounds};
 
 use super::leader_state::{BUSY, LeaderState};
@@ -93,20 +93,28 @@ impl RaftGroupReplica {
     /// Handles the question if we lead. Otherwise relays it to the leader, if there is one.
     pub fn admit_rows_question(&mut self, mut question: Box<RowsQuestion>, cx: &mut Context) {
         let (is_open, state) = (self.is_open(cx), &self.applier.state);
-        let leader = self.raft.leader().filter(|&it| it != cx.id() && !question.source.relayed);
         if let Some(leader_state) = self.leadership.state.as_mut().filter(|_| is_open) {
             self.leadership.requests += 1;
             leader_state.receive_rows_question(*question, self.raft.commit_index(), state, cx);
-        } else if let Some(leader) = leader {
+        } else if let Some(leader) = self.relay_to(&question.source, cx) {
             question.source.relayed = true;
             cx.send(leader, self.id().into(), PeerMessage::RowsQuestion(question));
         }
     }
 
-    pub fn admit_rows_answer(&mut self, answer: RowsAnswer, cx: &mut Context) {
+    /// Like [`Self::admit_rows_question`].
+    pub fn admit_rows_answer(&mut self, mut answer: Box<RowsAnswer>, cx: &mut Context) {
         if let Some(leader_state) = &mut self.leadership.state {
-            leader_state.receive_rows_answer(answer, &self.applier.state, cx);
+            leader_state.receive_rows_answer(*answer, &self.applier.state, cx);
+        } else if let Some(leader) = self.relay_to(&answer.source, cx) {
+            answer.source.relayed = true;
+            cx.send(leader, self.id().into(), PeerMessage::RowsAnswer(answer));
         }
+    }
+
+    /// The leader, if that is another node and the message has yet to be relayed.
+    fn relay_to(&self, source: &LetterSource, cx: &Context) -> Option<NodeId> {
+        self.raft.leader().filter(|&it| it != cx.id() && !source.relayed)
     }
 
     /// Whether we lead, and take new work.

@@ -545,11 +545,15 @@ impl Shard {
                 }
             }
             PeerMessage::RowsQuestion(question) => {
+                // Only the answer to a relayed question may need a detour.
+                if question.source.relayed {
+                    routes::confirm(&question.source, from, cx);
+                }
                 self.with_replica(group, |it| it.admit_rows_question(question, cx))
             }
             PeerMessage::RowsAnswer(answer) => {
                 routes::confirm(&answer.source, from, cx);
-                self.with_replica(group, |it| it.admit_rows_answer(*answer, cx))
+                self.with_replica(group, |it| it.admit_rows_answer(answer, cx))
             }
             PeerMessage::NumberingAnswer(version) => {
                 self.with_replica(group, |it| it.confirm_numbering(version))

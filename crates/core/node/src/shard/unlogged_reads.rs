@@ -21,7 +21,7 @@ use kore_partition::{LocalRead, RaftGroupState, ReadTime, RowKey, rare};
 use serde::{Deserialize, Serialize};
 
 use super::applier::Applier;
-use super::routes;
+use super::routes::{self, Path};
 use crate::Caller;
 use crate::context::Context;
 use crate::envelope::PeerMessage;
@@ -114,12 +114,23 @@ pub(super) struct UnloggedReads {
     questions: VecDeque<WaitingQuestion>,
 }
 
-impl UnloggedReads {
-    pub fn takes(&self, plan: &BatchPlan) -> bool {
-        plan.only_reads() && plan.bytes() <= BYTES_MAX && self.batches.len() < BATCHES_MAX
-    }
+/// Whether the batch only reads, and may do so without the log. Its weight includes its values at home.
+pub(super) fn is_small_read(plan: &BatchPlan) -> bool {
+    plan.only_reads() && (plan.bytes() <= BYTES_MAX || plan.reads().nth(1).is_none())
+}
 
-    pub fn begin(&mut self, batch: ReadingBatch, term: Term, ours: LetterSource, cx: &mut Context) {
+impl UnloggedReads {
+    /// Returns the batch if it must lock its keys.
+    pub fn begin(
+        &mut self,
+        batch: ReadingBatch,
+        term: Term,
+        ours: LetterSource,
+        cx: &mut Context,
+    ) -> Option<ReadingBatch> {
+        if !is_small_read(&batch.plan) || self.batches.len() >= BATCHES_MAX {
+            return Some(batch);
+        }
         let mut parts = BTreeMap::<_, Part>::new();
         for (group, place, key) in batch.plan.reads() {
             parts.entry(group).or_default().keys.push((place, key));
@@ -129,6 +140,7 @@ impl UnloggedReads {
         let open = OpenBatch { batch, gives_up_at, parts };
         open.ask((term, self.count), ours, cx);
         self.batches.insert((term, self.count), open);
+        None
     }
 
     /// Returns the batch if it must lock its keys after all.
@@ -243,9 +255,8 @@ impl OpenBatch {
             };
             let keys = keys.iter().map(|(_, key)| (key.table, key.bytes.clone())).collect();
             let question = RowsQuestion { source, batch, keys, step };
-            if let (Some(node), _) = routes::choose_path(source.from, group, false, cx) {
-                cx.send(node, group.into(), PeerMessage::RowsQuestion(question.into()));
-            }
+            let path = routes::choose_path(source.from, group, false, cx);
+            send(path, group, PeerMessage::RowsQuestion(question.into()), cx);
         }
     }
 
@@ -274,11 +285,9 @@ impl RowsQuestion {
 
     fn answer(&self, found: FoundRows, source: LetterSource, cx: &mut Context) {
         let answer = RowsAnswer { source, batch: self.batch, found };
-        cx.send(
-            self.source.origin,
-            self.source.from.into(),
-            PeerMessage::RowsAnswer(answer.into()),
-        );
+        let LetterSource { from: home, origin, relayed, .. } = self.source;
+        let detour = relayed.then(|| routes::choose_path(source.from, home, false, cx).1).flatten();
+        send((Some(origin), detour), home, PeerMessage::RowsAnswer(answer.into()), cx);
     }
 
     fn keys(&self) -> impl Iterator<Item = RowKey> {
@@ -298,5 +307,14 @@ impl RowsQuestion {
         }
         let versions = rows.iter().map(|row| row.as_ref().map(|it| it.version)).collect();
         peeked.as_ref().is_none_or(|it| *it == PeekedRows::new(versions, state)).then_some(rows)
+    }
+}
+
+fn send((node, detour): Path, to: RaftGroupId, message: PeerMessage, cx: &mut Context) {
+    if let Some(detour) = detour {
+        cx.send(detour, to.into(), message.clone());
+    }
+    if let Some(node) = node {
+        cx.send(node, to.into(), message);
     }
 }

@@ -15,6 +15,8 @@ fn a_replica_with_no_room_for_its_log_still_helps_to_serve_a_batch_of_reads() ->
     for full in [HostId(0), HostId(1)] {
         let (mut world, [a, b, absent]) = cluster()?;
         write(&mut world, Batch::new().put(a.clone(), "a").put(b.clone(), "b"))?;
+        let (large, value) = (Key::new(TABLE, "large"), "x".repeat(100 << 10));
+        write(&mut world, Batch::new().put(large.clone(), value.clone()))?;
         world.cluster.kill(HostId(2));
         // It hands its groups over while it still has room to vote.
         world.cluster.set_near_limit(full, Some(Resource::Disk));
@@ -25,6 +27,7 @@ fn a_replica_with_no_room_for_its_log_still_helps_to_serve_a_batch_of_reads() ->
             let response = world.call(reads(keys), CALL_TIMEOUT)?;
             assert_eq!(values(response), expected);
         }
+        assert!(values(world.call(reads(vec![&large]), CALL_TIMEOUT)?) == value);
         let response = world.alter_cluster(MetadataChange::Barrier, CALL_TIMEOUT)?;
         assert!(matches!(response, Response::Changed { .. }), "{response:?}");
     }
@@ -77,6 +80,25 @@ fn a_deposed_leader_serves_no_batch_of_reads_and_no_barrier() -> Judgement {
     assert!(!matches!(response, Response::Changed { .. }), "{response:?}");
     let response = world.ask(old, reads(vec![&key]), CALL_TIMEOUT)?;
     assert!(!matches!(response, Some(Response::Final(_))), "{response:?}");
+    Ok(())
+}
+
+/// The first batches wait for their timeouts, and then find the way round by their resends.
+#[test]
+fn a_batch_of_reads_goes_round_a_cut_link_between_its_leaders() -> Judgement {
+    let (mut world, [a, b, _]) = cluster()?;
+    write(&mut world, Batch::new().put(a.clone(), "a").put(b.clone(), "b"))?;
+    let leaders = |world: &World| [0, 1].map(|it| world.cluster.leaders_of(PartitionId(it))[0]);
+    let [one, other] = leaders(&world);
+    world.cluster.network.cut(one, other);
+    let mut took = Vec::new();
+    for _ in 0..10 {
+        let began = world.now();
+        assert_eq!(values(world.call(reads(vec![&a, &b]), CALL_TIMEOUT)?), "ab");
+        took.push(world.now() - began);
+    }
+    assert_eq!(leaders(&world), [one, other]);
+    assert!(took[5..].iter().all(|&it| it < 4 * A_STEP), "{took:?}");
     Ok(())
 }
 
