@@ -297,7 +297,10 @@ impl ClusterClock {
         }
         let is_led = is_vote_sound && synchronised.is_some() && ours.lead >= STEP_MIN;
         self.led_since = self.led_since.or(Some(now)).filter(|_| is_led && !self.may_lag);
-        if self.led_since.take_if(|since| now - *since >= STEP_WAIT).is_some() {
+        // All nodes take the step, so it would put a peer whose time is later ahead of the wall clocks.
+        let is_latest =
+            !heard.times().any(|it| it.elapsed.earliest - ours.elapsed.latest > LEAP_MIN);
+        if self.led_since.take_if(|since| is_latest && now - *since >= STEP_WAIT).is_some() {
             ours.leaps.set_ms += millis(std::mem::take(&mut ours.lead));
         }
         is_vote_sound && walls.is_some()
@@ -641,6 +644,28 @@ mod tests {
         let stale = running(START + 40 * tick + half, began + 39 * tick, began + 40 * tick);
         lag(40 * tick, 2 * half, Some(stale));
         assert!(lag(41 * tick, 2 * half, None).is_some_and(|it| it <= SLACK));
+    }
+
+    /// We and one peer lack a pause. The other has the true time, or lacks it too.
+    #[test]
+    fn no_step_to_the_wall_clocks_puts_a_peer_ahead_of_them() {
+        let lag = 2 * GAP_MIN;
+        for (third, has_stepped) in [(START + lag, false), (START, true)] {
+            let mut clock =
+                ClusterClock { ours: Some(time(START, Source::Own)), ..ClusterClock::default() };
+            for since in (0..2 * STEP_WAIT.as_secs()).map(Duration::from_secs) {
+                let (now, wall) = (Instant::default() + since, START + lag + since);
+                let peer = |at: Timestamp| {
+                    let time = Some(time(at, Source::Own).map(|it| it.at(now)));
+                    let (woke, boot) = (Timestamp(0), 1);
+                    let report = ClockReport { wall, is_synchronised: true, time, woke, boot };
+                    report.read(now, Duration::ZERO, now)
+                };
+                let peers = vec![peer(START), peer(third)];
+                clock.update(&Heard { now, peers, ..hear(wall, &[]) }, || true);
+            }
+            assert_eq!(clock.ours.unwrap().leaps.set_ms > 0, has_stepped);
+        }
     }
 
     #[test]
