@@ -75,3 +75,19 @@ The case repeats a call that runs out of time, under its ID, so that a slow mach
 Failover showed no clear change. With three nodes and 1,000 clients, writes paused for 377 ms without detours and 205 with them after a kill, and for 240 and 213 after a freeze. Each is one run.
 No run has tried a node that upgrades while it carries detours, a removed member, or the cap of 4,096.
 How much a detour carries was not measured.
+
+## A second reading
+
+It found no bug. The clusters had three nodes in network namespaces, on a busy machine. Security was off, but in the tests. Each trial is one run.
+
+| trial | result |
+|---|---|
+| One replica, and a cut at one leader. The other nodes were killed, stopped and frozen under calls from all five libraries. | Of 42,000 adds, each to its own key, none was doubled, no confirmed one was lost, and none of the 9,339 that were not attempted had committed. |
+| The same kinds of faults under `kore bench orders` | It verified 124,614 updates, and its clients returned to the mended link. |
+| No cut. A leader was frozen for 1.5 to 7 s, and killed. Then all nodes were stopped for nine tenths of the time. | A few seconds after each, or at once after the last, none of 100 Rust clients was on a detour. |
+| Requests for node 0, the node itself and unknown nodes, and a late claim | All were refused. |
+| 200 detours that wrote to a frozen member | The relay's process grew by 2 MB, and its sockets held 1.2 MB for each. Most was on the client's side, which only the kernel bounds, as for any client. All was freed when they closed. |
+| Links slowed from 800 to 100 Mbit/s under a replay | The p99 was 526 ms with the bulk budget's new floor, and 1,368 ms before. In both, one node's link stayed full for the 25 s. |
+
+The three mutants, planted together, each failed its own test. `cut_links` passed ten times without repeating a call, twice with everything on one core. The four tests on real processes passed twelve times.
+No test now bounds the time that a detour takes by less than 60 s. Those of `security::detours` still fail if a process stalls for the three seconds that a claim may take.
