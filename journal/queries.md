@@ -63,6 +63,8 @@ would rest on each client.
 On six cores beside 8,000 updates a second, an export of 500,000 rows took about 11 s where it had taken under 2, and a sum 3 s against 0.35.
 **The gain in p99 is not established.** Other work filled those cores, and the p99 with no scan at all ran from 14 ms to timeouts.
 Beside exports it was 25, 123 and timeouts with the budget, and 18, 59 and twice timeouts without. Those runs lack the change to waiting reads.
+With it, at 4,000 a second, exports took the p99 from 71 to 27 ms and from 13 to 11, and left the median alone. One run of the earlier
+build between those went from 17 to 81, and its median from 4 to 30. The runs at 55,000 were not repeated.
 
 ## What a second reader found
 
