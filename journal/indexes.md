@@ -60,4 +60,4 @@ One request for each node would save most of the messages. That was not built.
 - **A build after a restart waits above 82% of memory,** like any other, though writes go on to 85%. So an index that grew into that band does not come back until there is room. This was found by reading, and stays: its look-ups are refused, and say why.
 - The fault suite now checks each page against the batches of one writer, while the index is dropped and built again.
 - Real nodes agreed with a model through deletes, expiries, counters, keys of 4 KB, fields of about 512 bytes, deeply nested values and rebuilds. No edited cursor harmed a node. All ten mutants were caught.
-- 559 of 560 fresh seeds passed. At `1db1a313`, seed 8703028 with `--backups --indexed` fails the check of clocks: a node's date is 294 ms ahead, a minute after most machines were paused. Its cause was not found.
+- 559 of 560 fresh seeds passed. At `1db1a313`, seed 8703028 with `--backups --indexed` fails the check of clocks: a node's date is 294 ms ahead, a minute after most machines were paused. [Bug 3003](bugs/bug-3003-tied-votes-split-the-time.md) has the cause.
