@@ -87,10 +87,10 @@ At 70,000 that rule gave 9.4 / 17; 116, against 10.0 / 22; 114 without. The othe
 
 ## A few clients with large batches
 
-**The shards are spread once long passes take half of their one thread's time. It was four fifths.** Eight clients with batches of 500 keys made 1,008 to 1,106 a second with the guided build, and 1,542 to 1,637
-with [the plain one](runs/timing-of-0.3.0.md#other-traffic). The nodes took under 6 cores in place of 10. We infer that the faster build stayed just below the old share, as clients that wait for their answers slow down with the thread.
+**Spreading the shards sooner did not help, and was undone.** Eight clients with batches of 500 keys are [slower with the guided build](runs/timing-of-0.3.0.md#other-traffic) than with the plain one, and the nodes take half as many cores.
+We guessed that the faster build stays gathered, just below the four fifths of long passes that spread it. With a half in their place, it made 1,071 batches a second on as few cores as before. The cause is not known.
 
-In single runs of one node with four shards, gathering cost batches of 100 to 2,000 keys 4 to 13% of their rate, and batches of two keys nothing. The price of the new share is a few more wake-ups at a middling load.
+In single runs of one node with four shards, gathering cost batches of 100 to 2,000 keys 4 to 13% of their rate, and batches of two keys nothing.
 
 ## Wrong guesses
 
