@@ -1,8 +1,42 @@
 # The timing of release 0.3.0
 
-**The lean commit path made no other traffic slower than it was at `aee78dda`, but for two cases of the guided build.**
+**The last build passed 98,000 updates a second on a busy host, where `aee78dda` passed none of 55,000 to 65,000. That sitting shows neither's capacity. Other traffic is no slower than it was, but for two cases of the guided build.**
 
 Three nodes and the load shared a Zen 3 VM of 32 cores. *Old* is a plain build of `aee78dda`. The builds ran in turn. The scripts are in the history, from "lab: time other traffic, old against new".
+
+## The main job
+
+*Guided* and *plain* are builds of `884da90e`, and the *baseline* is [`850c25d`](baseline.md). The rows are in the order of the runs. Each had the usual preload, and was verified.
+A script lowered a build's rate after each miss. It took the variants' rates as shares of the one rate that passed.
+
+**The host took up to 4.7 cores, in spells.** The script went on regardless, and no time was left for another sitting. An update's CPU rose with the theft, in both builds.
+
+| build | offered | | measured, s | p50 / p99, ms | consumers' p99 | nodes; generator, µs | device bytes | stolen, s | |
+|---|--:|---|--:|--:|--:|--:|--:|--:|---|
+| guided | 122,000 | | 60 | 14.9 / 126 | 123 | 113; 56 | 4,485 | 68 | |
+| old | 65,000 | | 60 | 10.8 / 40 | 46 | 228; 68 | | 56 | |
+| guided | 116,000 | | 60 | 11.4 / 49 | 53 | 114; 54 | 4,492 | 56 | |
+| old | 60,000 | | 60 | 8.5 / 61 | 65 | 244; 63 | | 136 | |
+| guided | 110,000 | | 60 | 15.6 / 56 | 63 | 121; 58 | 4,513 | 184 | |
+| old | 55,000 | | 60 | 9.4 / 49 | 50 | 266; 70 | | 114 | |
+| guided | 104,000 | | 60 | 8.8 / 46 | 52 | 121; 54 | 4,505 | 108 | |
+| guided | 98,000 | | 60 | 6.9 / 12.6 | 24 | 122; 47 | 4,537 | 23 | **passes** |
+| plain | 98,000 | | 40 | 7.6 / 15.7 | 27 | 139; 55 | 4,531 | 30 | **passes** |
+| baseline | 10,000 | | 30 | 3.6 / 360 | 271 | 1,462; 175 | | 16 | |
+| guided | 185,000 | in memory | 40 | 12.8 / 32 | 43 | 85; 41 | | 1 | |
+| guided | 130,000 | in memory | 10 | 8.8 / 11.8 | 25 | 86.9; 40.4 | | 0 | **passes** |
+| guided | 170,000 | in memory | 40 | 164 / ∞ | 1,435 | 95; 65 | | 379 | a fifth failed |
+| guided | 83,000 | `--hot-balance` | 40 | 27 / 218 | 181 | 189; 74 | 4,769 | 329 | |
+| guided | 74,000 | `--secure` | 40 | 25 / 171 | 135 | 217; 85 | 4,516 | 294 | |
+| guided | 40,000 | eight cores | 40 | 54 / ∞ | 184 | 113; 80 | 4,502 | 0 | a fifth failed |
+| guided | 59,000 | 1 ms on each round trip and sync | 40 | 63 / 433 | 349 | 290; 80 | 4,600 | 217 | |
+| guided | 78,000 | | 600 | 14.7 / 133 | 110 | 211; 69 | 4,648 | 1,876 | none failed |
+| guided | 130,000 | in memory | 10 | 28 / 139 | 123 | 118; 66 | | 49 | |
+| guided | 130,000 | in memory | 10 | 12.1 / 60 | 55 | 109; 55 | | 46 | |
+
+The run on eight cores lost no time, but it lies between two that lost three cores, and an update took a quarter more CPU than in the runs below. Neighbours on the same physical cores would explain that. So would a regression, which was not ruled out.
+
+**PostgreSQL 15.18 passed 14,600 a second,** just after the baseline, with 1 s stolen. That was the search of `cargo xtask compare`, with trials of 4 s. At 16,000 its commits had a p99 of 5 ms, but its relay had 74 and 125. At 32,000 it was swamped.
 
 ## Other traffic
 
@@ -29,10 +63,13 @@ Cells are batches or records a second. Large values, puts and Kafka's records we
 | one that waits for each record | 1,136; 1,111; 1,334 | 1,377; 1,377; 1,331 | 1,453; 1,368; 1,519 |
 | 32 such | 10,176; 21,059; 18,834 | 19,966; 13,473; 20,621 | 13,622; 20,967; 20,524 |
 
-The batches of 500 keys led to [a change of the rule for threads](../fixed-threads.md#a-few-clients-with-large-batches). Kafka's large record batches were 4% below the old build's median. The guided build's training has no Kafka client, which may be why.
+[A change of the rule for threads](../fixed-threads.md#a-few-clients-with-large-batches) did not mend the batches of 500 keys. With it, the last sitting's guided build made 1,071, 773 and 860 against the old one's 1,378, 1,087 and 813.
+Transfers among 50,000 accounts were then 92,846, 34,424 and 40,677 against 78,590, 55,945 and 33,886. The host stole nothing from the first pair, and 8 to 33 s from each later round.
+
+Kafka's large record batches were 4% below the old build's median. The guided build's training has no Kafka client, which may be why.
 The p99 of 100 kB puts was 8 to 11 ms in the old build, and 8 to 25 in the new ones.
 
-The guided build then ran the main job for 10 s after 33. Every run was verified.
+The guided build of `f1bfa919` also ran the main job for 10 s after 33. Every run was verified.
 
 | offered | | p50 / p99, ms | nodes; generator, µs | stolen, s |
 |--:|---|--:|--:|--:|
