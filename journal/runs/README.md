@@ -52,5 +52,5 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [every-byte-of-an-update](every-byte-of-an-update.md) | What are an update's 4,700 bytes, and which can go? | Three fifths are the log. Events lost 140, and the log cycles through fewer files. | Measurements. |
 | [forty-machines-with-budgets](forty-machines-with-budgets.md) | Do forty machines carry the job through three failures, with budgets and relays? | Not on hosts that took up to half of some nodes. No answer was wrong. | Measurements. |
 | [promises-with-upgrades](promises-with-upgrades.md) | Do the promises hold with upgrades by one command, and the new rows and locks? | Every run on real processes passed. Four simulated seeds failed, two of them for causes that are not known. | A record. |
-| [forty-machines-old-and-new](forty-machines-old-and-new.md) | Were the hosts worse, or the build? | The hosts. But searches for detours made an overloaded cluster collapse, until they were rationed. |
+| [forty-machines-old-and-new](forty-machines-old-and-new.md) | Were the hosts worse, or the build? | The hosts. But searches for detours made an overloaded cluster collapse, until they were rationed. | Measurements. |
 | [timing-of-0.3.0](timing-of-0.3.0.md) | How fast is release 0.3.0, at the main job and at other traffic? | 98,000 updates a second passed on a busy host. Other traffic is mostly faster than before. | Measurements. |

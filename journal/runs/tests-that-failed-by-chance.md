@@ -22,3 +22,9 @@ Both failed once in a full run at a load of 150.
 - **`reads_writes_and_failover_go_on_while_the_control_group_is_down`** also hung in 2 of 179 runs by itself. No node reported a problem with any partition.
   It killed the control group's majority just after its load began, and a stream's first keyed event needs that majority. It now lets the load advance first. The cause is inferred from the logs' times.
 - **`a_lost_sites_promotion_reads_the_base_for_a_machine_that_is_stuck_before_it`** saw a promotion succeed that should have met damage. It counted the sound bases after the point that it damages, so one of them could be later than that point. It now counts them before. The cause is from reading.
+
+## The stage of Kafka's clients
+
+CI refused `f1bfa919` in this stage, which had passed on that commit. It kept only the end of the output, so **we do not know which act failed.** The stage took its usual 83 s, so no wait ran out. `cargo xtask test` now repeats the end of each failed stage's log before its summary.
+
+We ran the stage over and over, at loads of 70 to 300. Two of the first 14 runs failed in `kafkajs reads past a purged tombstone`, but only after a wait of 120 s, so that was another failure. The act raised the lags once one replica had compacted, and a slower replica then held the purge back. It now waits for all three, and passed the next 70 runs, in which nothing else failed either.
