@@ -1,6 +1,6 @@
 # Do the promises hold with queries, held calls and detours?
 
-**Every run on real processes passed. Six simulated seeds failed: one cause is fixed, and five seeds still fail.** None of those showed a loss. One could not be judged.
+**Every run on real processes passed. Six simulated seeds failed: two now pass, and four still fail.** None of those showed a loss. One could not be judged.
 
 ## Real processes
 
@@ -20,6 +20,6 @@ About 13,000 fresh seeds from 9,000,000 ran on two earlier builds, and more on `
 | `--backups` 9014548 | A partition serves nothing, and `accept-clocks` at a node that was not paused does not help. | Bug 3003, after a pause of only 450 ms. A vote discards an older epoch's time beyond 1 s, but a tie begins at 100 ms. | Compare with `LEAP_MIN` there. |
 | `--mixed` 9010531 | A recovery orders one rebuild about 90 times, and never ends. | From the trace: the plan counts the survivor as unusable while its fetched state awaits a checkpoint. | Wait for such a sole voter. |
 | `--mixed` 9016879 | After a recovery, a relay's reader gets an event from a store that bears the old epoch's name. | Not settled. The check could not read that offset from the leader to compare. Both logs ended at the same offset, so the event may be shared, and deleted since. | Have the check remember what each epoch's leader held. |
-| `--recovery` 9013937 | The simulator panics as it copies a disk. | It reads a broken sector in a header's padding, which Kore never reads. The history had passed. | Copy with `salvage_at`, and break the same sectors in the copy. |
+| `--recovery` 9013937 | The simulator panics as it copies a disk. | It reads a broken sector in a header's padding, which Kore never reads. The history had passed. | Fixed: the copy gets the same broken sectors. The trace hash of 150 other seeds is unchanged. |
 
-The last four have no test of their own, and the last three no row among the known issues. The three that stop early never reached their final checks of the data.
+Those that still fail have no test of their own, and 9010531 and 9016879 no row among the known issues. All four stop before their final checks of the data.
