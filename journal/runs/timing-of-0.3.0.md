@@ -1,6 +1,6 @@
 # The timing of release 0.3.0
 
-**The last build passed 98,000 updates a second on a busy host, where `aee78dda` passed none of 55,000 to 65,000. That sitting shows neither's capacity. Other traffic is no slower than it was, but for two cases of the guided build.**
+**The last build passed 116,000 updates a second in one run on a quiet host, and 98,000 on a busy one. `aee78dda` passed none of 55,000 to 65,000 on either, so its capacity was not found. Other traffic is no slower than it was, but for two cases of the guided build.**
 
 Three nodes and the load shared a Zen 3 VM of 32 cores. *Old* is a plain build of `aee78dda`. The builds ran in turn. The scripts are in the history, from "lab: time other traffic, old against new".
 
@@ -9,7 +9,7 @@ Three nodes and the load shared a Zen 3 VM of 32 cores. *Old* is a plain build o
 *Guided* and *plain* are builds of `884da90e`, and the *baseline* is [`850c25d`](baseline.md). The rows are in the order of the runs. Each had the usual preload, and was verified.
 A script lowered a build's rate after each miss. It took the variants' rates as shares of the one rate that passed.
 
-**The host took up to 4.7 cores, in spells.** The script went on regardless, and no time was left for another sitting. An update's CPU rose with the theft, in both builds.
+**The host took up to 4.7 cores, in spells.** The script went on regardless. An update's CPU rose with the theft, in both builds.
 
 | build | offered | | measured, s | p50 / p99, ms | consumers' p99 | nodes; generator, µs | device bytes | stolen, s | |
 |---|--:|---|--:|--:|--:|--:|--:|--:|---|
@@ -34,9 +34,29 @@ A script lowered a build's rate after each miss. It took the variants' rates as 
 | guided | 130,000 | in memory | 10 | 28 / 139 | 123 | 118; 66 | | 49 | |
 | guided | 130,000 | in memory | 10 | 12.1 / 60 | 55 | 109; 55 | | 46 | |
 
-The run on eight cores lost no time, but it lies between two that lost three cores, and an update took a quarter more CPU than in the runs below. Neighbours on the same physical cores would explain that. So would a regression, which was not ruled out.
+The run on eight cores lost no time, but it lies between two that lost three cores, and an update took a quarter more CPU than in the runs below. Neighbours on the same physical cores would explain that. So would a regression, but [plain builds show none](#again-on-a-quiet-host).
 
 **PostgreSQL 15.18 passed 14,600 a second,** just after the baseline, with 1 s stolen. That was the search of `cargo xtask compare`, with trials of 4 s. At 16,000 its commits had a p99 of 5 ms, but its relay had 74 and 125. At 32,000 it was swamped.
+
+## Again, on a quiet host
+
+*New* is a plain build of `a0225712`, and the others are plain too. The rows are in the order of the runs, in two sittings. Every run was verified, and no update failed.
+
+| build | offered | | measured, s | p50 / p99, ms | consumers' p99 | nodes; generator, µs | device bytes | stolen, s | |
+|---|--:|---|--:|--:|--:|--:|--:|--:|---|
+| `f1bfa919` | 40,000 | eight cores | 15 | 6.4 / 19.8 | 30 | 93; 50 | 4,709 | 0 | **passes** |
+| new | 40,000 | eight cores | 15 | 6.0 / 16.9 | 28 | 93; 50 | 4,541 | 0 | **passes** |
+| `f1bfa919` | 40,000 | eight cores | 15 | 8.5 / 32 | 41 | 92; 52 | 4,677 | 0 | |
+| new | 40,000 | eight cores | 15 | 9.6 / 40 | 49 | 91; 53 | 4,488 | 0 | |
+| `f1bfa919` | 40,000 | eight cores | 15 | 10.6 / 141 | 150 | 90; 54 | 4,643 | 0 | |
+| new | 40,000 | eight cores | 15 | 8.2 / 41 | 49 | 91; 52 | 4,481 | 0 | |
+| new | 116,000 | | 60 | 10.4 / 16.9 | 29 | 121; 53 | 4,501 | 6 | **passes** |
+| old | 65,000 | | 60 | 7.5 / 109 | 118 | 237; 61 | | 6 | |
+| new | 122,000 | | 60 | 11.0 / 95 | 104 | 110; 52 | 4,507 | 1 | |
+| old | 58,000 | | 60 | 5.4 / 63 | 65 | 307; 58 | | 16 | |
+
+On eight cores the two builds are alike, and each passed one run of three. The run that failed a fifth was of the guided build and lasted 40 s, and it was not repeated in that form.
+The three full runs that missed were within 20 ms in most of their seconds, and had spells of 100 to 310 ms, whose cause was not traced.
 
 ## Other traffic
 
