@@ -54,4 +54,4 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [promises-with-upgrades](promises-with-upgrades.md) | Do the promises hold with upgrades by one command, and the new rows and locks? | Every run on real processes passed. Four simulated seeds failed, two of them for causes that are not known. | A record. |
 | [forty-machines-old-and-new](forty-machines-old-and-new.md) | Were the hosts worse, or the build? | The hosts. But searches for detours made an overloaded cluster collapse, until they were rationed. | Measurements. |
 | [timing-of-0.3.0](timing-of-0.3.0.md) | How fast is release 0.3.0, at the main job and at other traffic? | 116,000 updates a second passed on a quiet host, and 98,000 on a busy one. Other traffic is mostly faster than before. | Measurements. |
-| [promises-with-queries](promises-with-queries.md) | Do the promises hold with queries, held calls and detours? | Every run on real processes passed. Four simulated seeds still fail, and one of them could not be judged. | A record. |
+| [promises-with-queries](promises-with-queries.md) | Do the promises hold with queries, held calls and detours? | Every run on real processes passed. Six simulated seeds still fail, and one of them may be a loss. | A record. |
