@@ -4,7 +4,7 @@
 
   <groupId>dev.kore</groupId>
   <artifactId>kore-client</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
 
   <name>Kore for Java</name>
   <description>The Java client for Kore: event streams, tables, and batches that change both in one commit.</description>

@@ -20,7 +20,7 @@ use crate::MetadataChange;
 
 /// The last byte is [`ClusterVersion::latest`]. A program has it in this one place, so the tests of
 /// upgrades can make the next release from a copy of the file, and need no switch in the code.
-static STAMP: [u8; 22] = *b"Kore cluster version:\x08";
+static STAMP: [u8; 22] = *b"Kore cluster version:\x09";
 
 /// A set of formats and features, like Kafka's `metadata.version`. Each includes the earlier ones.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
