@@ -37,7 +37,8 @@ class Driver:
         client, readers = self.client, self.readers
         match it["op"]:
             case "connect":
-                self.client = await result(self.mode.client.connect())
+                config = kore.Config.from_env(timeout=50) if "KORE_DRIVER_UNHURRIED" in os.environ else None
+                self.client = await result(self.mode.client.connect(config))
             case "get":
                 return {"row": row_json(await result(client.get(key_from(it["key"]))))}
             case "end_offset":

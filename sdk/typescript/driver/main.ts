@@ -174,7 +174,10 @@ async function respond(tag: number, result: Promise<Json>): Promise<void> {
   process.stdout.write(`${stringify(response)}\n`);
 }
 
-const connecting = Client.connect({ onWarning: (message, cause) => console.warn(`${message}: ${cause}`) });
+const connecting = Client.connect({
+  onWarning: (message, cause) => console.warn(`${message}: ${cause}`),
+  ...(process.env.KORE_DRIVER_UNHURRIED ? { timeoutMs: 50_000 } : {}),
+});
 await respond(
   0,
   connecting.then(() => {}),

@@ -18,7 +18,7 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-/// Every call has its own, far shorter, timeout. This one only catches a driver that hangs.
+/// Every call has its own, shorter, timeout. This one only catches a driver that hangs.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A library's name, and the command that starts its driver.
@@ -56,6 +56,7 @@ pub struct Driver {
     waiting: Arc<Waiting>,
     last_tag: AtomicU64,
     is_patient: bool,
+    repeats: AtomicU64,
 }
 
 impl FromStr for Library {
@@ -75,9 +76,32 @@ impl FromStr for Library {
 impl Driver {
     /// Starts the driver, and waits until it has connected or failed to.
     pub async fn try_start(library: &Library, access: &Access) -> Result<Reply<Self>> {
+        Self::launch(library, access, &[]).await
+    }
+
+    pub async fn start(library: &Library, access: &Access) -> Result<Self> {
+        Self::connected(library, Self::try_start(library, access).await?)
+    }
+
+    /// Its calls have 50 seconds, for a case that holds their requests.
+    pub async fn start_unhurried(library: &Library, access: &Access) -> Result<Self> {
+        let variables = [("KORE_DRIVER_UNHURRIED", "yes")];
+        Self::connected(library, Self::launch(library, access, &variables).await?)
+    }
+
+    fn connected(library: &Library, started: Reply<Self>) -> Result<Self> {
+        started.map_err(|failure| anyhow!("{} did not connect: {failure:?}", library.name))
+    }
+
+    async fn launch(
+        library: &Library,
+        access: &Access,
+        variables: &[(&str, &str)],
+    ) -> Result<Reply<Self>> {
         let (program, arguments) = library.command.split_first().context("the command is empty")?;
         let mut command = Command::new(program);
         command.args(arguments).env("KORE_SERVERS", access.servers.join(","));
+        command.envs(variables.iter().copied());
         command.env_remove("KORE_CA").env_remove("KORE_TOKEN").env_remove("KORE_TOKEN_FILE");
         if let Some((ca, token)) = &access.login {
             match token {
@@ -100,14 +124,10 @@ impl Driver {
             waiting,
             last_tag: 0.into(),
             is_patient: false,
+            repeats: 0.into(),
         };
         let reply = receive::<Done>(connected, RESPONSE_TIMEOUT).await;
         Ok(reply.with_context(|| format!("{}: connect", library.name))?.map(|_| driver))
-    }
-
-    pub async fn start(library: &Library, access: &Access) -> Result<Self> {
-        let started = Self::try_start(library, access).await?;
-        started.map_err(|failure| anyhow!("{} did not connect: {failure:?}", library.name))
     }
 
     pub async fn ask<T: DeserializeOwned>(&self, op: Op) -> Result<Reply<T>> {
@@ -151,7 +171,13 @@ impl Driver {
             let is_late = ["timed_out", "interrupted", "unavailable"].contains(&&*failure.reason);
             ensure!(self.is_patient && is_late && Instant::now() < deadline, report);
             println!("  repeating a call: {report}");
+            self.repeats.fetch_add(1, Ordering::Relaxed);
         }
+    }
+
+    /// How many of a patient driver's calls have run out of time.
+    pub fn repeats(&self) -> u64 {
+        self.repeats.load(Ordering::Relaxed)
     }
 
     pub fn has_ended(&self) -> bool {

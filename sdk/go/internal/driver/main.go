@@ -76,6 +76,9 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if os.Getenv("KORE_DRIVER_UNHURRIED") != "" {
+		config.Timeout = 50 * time.Second
+	}
 	client, err := kore.Connect(context.Background(), config)
 	if respond(0, object{}, err); err != nil {
 		return

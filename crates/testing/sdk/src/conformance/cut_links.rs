@@ -19,6 +19,15 @@ use super::rotation::{all_go_on, work};
 use super::{ORDERS, PARTITIONS, PAYMENTS, prepare};
 use crate::driver::{Access, Driver, Library};
 
+const CUTS: [&str; 4] = [
+    "dropped packets",
+    "a cut at a second node",
+    "dropped packets at the third node",
+    "a link that a new client never had",
+];
+/// A busy machine may make any call late, so each library must be in time once in this many tries.
+const TRIES: usize = 6;
+
 pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     let hosts = network::build(3)?;
     for secure in [true, false] {
@@ -35,20 +44,23 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
         let (rounds, is_over) = (vec![Cell::new(0); drivers.len()], Cell::new(false));
         let working =
             drivers.iter().zip(&rounds).map(|(it, done)| work(it, &admin, done, &is_over));
-        let get_past = async |what: &str, drivers: &[Driver]| {
-            let began = Instant::now();
+        let get_past = async |what: &'static str, drivers: &[Driver]| {
+            let (began, repeats) =
+                (Instant::now(), Vec::from_iter(drivers.iter().map(Driver::repeats)));
             let writes = try_join_all(drivers.iter().map(write_everywhere));
             tokio::try_join!(writes, all_go_on(&rounds)).context(what.to_owned())?;
             println!("  all got past {what} in {:.1?}", began.elapsed());
-            anyhow::Ok(())
+            let punctual =
+                drivers.iter().zip(repeats).filter(|(it, before)| it.repeats() == *before);
+            anyhow::Ok(Vec::from_iter(punctual.map(|(it, _)| (it.name.clone(), what))))
         };
-        let cutting = async {
-            all_go_on(&rounds).await?;
+        // Returns each library and cut after which every call ended within its timeout.
+        let cut_all = async || {
             network::cut_clients(0)?;
-            get_past("dropped packets", &drivers).await?;
+            let mut punctual = get_past(CUTS[0], &drivers).await?;
             // About half of the detours go through this node.
             if secure { network::refuse_clients(1) } else { network::cut_clients(1) }?;
-            get_past("a cut at a second node", &drivers).await?;
+            punctual.extend(get_past(CUTS[1], &drivers).await?);
             for node in [0, 1] {
                 network::heal(node)?;
             }
@@ -56,11 +68,26 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
                 await_direct_links(&drivers, cluster.address(node)).await?;
             }
             network::cut_clients(2)?;
-            get_past("dropped packets at the third node", &drivers).await?;
-            get_past("a link that a new client never had", &start().await?).await?;
+            punctual.extend(get_past(CUTS[2], &drivers).await?);
+            punctual.extend(get_past(CUTS[3], &start().await?).await?);
             network::heal(2)?;
+            anyhow::Ok(punctual)
+        };
+        let cutting = async {
+            all_go_on(&rounds).await?;
+            let pairs = libraries.iter().flat_map(|it| CUTS.map(|cut| (it.name.clone(), cut)));
+            let mut late = Vec::from_iter(pairs);
+            for _ in 0..TRIES {
+                let punctual = cut_all().await?;
+                late.retain(|it| !punctual.contains(it));
+                if late.is_empty() {
+                    break;
+                }
+                await_direct_links(&drivers, cluster.address(2)).await?;
+            }
             is_over.set(true);
-            anyhow::Ok(())
+            ensure!(late.is_empty(), "calls ran out of time in each of {TRIES} tries: {late:?}");
+            Ok(())
         };
         tokio::try_join!(try_join_all(working), cutting)
             .with_context(|| format!("while links break, with secure = {secure}"))?;

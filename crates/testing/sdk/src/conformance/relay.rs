@@ -29,9 +29,15 @@ pub struct Relay {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum TrapState {
     Cutting,
-    Waiting,
-    Holding,
+    Waiting { for_all: bool },
+    Holding { for_all: bool },
     Open,
+}
+
+impl TrapState {
+    fn is_holding(self) -> bool {
+        matches!(self, Self::Holding { .. })
+    }
 }
 
 /// Dropping it lets its requests through.
@@ -58,7 +64,12 @@ impl Relay {
 
     /// Holds the next request that has this text, even if its client goes away.
     pub fn hold(&self, text: &str) -> Trap {
-        self.trap(text, TrapState::Waiting)
+        self.trap(text, TrapState::Waiting { for_all: false })
+    }
+
+    /// Holds every request that has this text, so that no copy of a slow call overtakes the first.
+    pub fn hold_all(&self, text: &str) -> Trap {
+        self.trap(text, TrapState::Waiting { for_all: true })
     }
 
     fn trap(&self, text: &str, state: TrapState) -> Trap {
@@ -73,10 +84,11 @@ impl Relay {
         let traps = self.traps.lock();
         traps.iter().filter(|(text, _)| bytes.contains(*text)).find_map(|(_, trap)| {
             let state = *trap.borrow();
-            if state == TrapState::Waiting {
-                trap.send_replace(TrapState::Holding);
+            if let TrapState::Waiting { for_all } = state {
+                trap.send_replace(TrapState::Holding { for_all });
             }
-            matches!(state, TrapState::Cutting | TrapState::Waiting).then(|| trap.subscribe())
+            let is_spent = matches!(state, TrapState::Open | TrapState::Holding { for_all: false });
+            (!is_spent).then(|| trap.subscribe())
         })
     }
 
@@ -90,7 +102,7 @@ impl Relay {
             let (mut chunk, mut linger) = (Vec::with_capacity(CHUNK_BYTES), Duration::ZERO);
             while requests.read_buf(&mut chunk).await.is_ok_and(|bytes| bytes > 0) {
                 if let Some(mut trap) = self.catch(&chunk) {
-                    if *trap.wait_for(|it| *it != TrapState::Holding).await? == TrapState::Cutting {
+                    if *trap.wait_for(|it| !it.is_holding()).await? == TrapState::Cutting {
                         return Ok(());
                     }
                     linger = LINGER;
@@ -121,7 +133,7 @@ impl Relay {
 impl Trap {
     pub async fn until_holding(&self) -> Result<()> {
         let mut state = self.0.subscribe();
-        let holding = state.wait_for(|it| *it == TrapState::Holding);
+        let holding = state.wait_for(|it| it.is_holding());
         timeout(Duration::from_secs(60), holding).await.context("the request never came")??;
         Ok(())
     }

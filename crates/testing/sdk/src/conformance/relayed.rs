@@ -2,6 +2,7 @@
 //! `update` and of a processor are here.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -133,6 +134,20 @@ impl Relayed<'_> {
         Driver::start(self.processors.library, self.processors.access).await
     }
 
+    pub async fn unhurried_driver(&self) -> Result<Driver> {
+        Driver::start_unhurried(self.processors.library, self.processors.access).await
+    }
+
+    /// A client that goes round the relay, so that no trap catches its requests.
+    pub async fn direct_client(&self) -> Result<Client> {
+        let mut map = self.admin.describe().await?;
+        let changed = Arc::make_mut(&mut map);
+        changed.members.values_mut().for_each(|it| it.address = self.relay.node.lock().clone());
+        // No later map may bring the relay's address back.
+        changed.version += 1_000_000;
+        Ok(self.admin.to_builder().with_map(map))
+    }
+
     async fn slow_update(&self) -> Result<()> {
         self.admin.create_table("slow").await?;
         let update = update("slow", PAST_TIMEOUT)?;
@@ -147,7 +162,8 @@ impl Relayed<'_> {
     /// The key changes after the read, and the node blames the abort on the batch's own condition.
     async fn stale_update(&self) -> Result<()> {
         self.admin.create_table("stale").await?;
-        let (driver, commit) = (self.driver().await?, self.relay.hold("decided in stale"));
+        let driver = self.unhurried_driver().await?;
+        let commit = self.relay.hold_all("decided in stale");
         let meddling = async move {
             commit.until_holding().await?;
             Ok(self.admin.put(Key::new("stale", "order"), "refunded").await?)

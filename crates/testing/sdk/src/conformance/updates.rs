@@ -1,11 +1,14 @@
 //! An update reports only an abort that holds at one instant with the rows that it decided on.
 
-use anyhow::{Result, ensure};
+use std::pin::pin;
+
+use anyhow::{Result, bail, ensure};
 use kore_model::{Batch, Key, Retention, limits};
 use kore_sdk_tests::messages::{self, Op, Receipt};
 use serde_json::{Value, from_value, json};
 
 use super::relayed::Relayed;
+use crate::driver::{Driver, Reply};
 
 const TABLE: &str = "holds";
 const STREAM: &str = "taken";
@@ -14,7 +17,7 @@ const STREAM: &str = "taken";
 pub async fn key_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
     it.admin.create_table(TABLE).await?;
     it.admin.create_stream(STREAM, None, Retention::default()).await?;
-    let driver = it.driver().await?;
+    let (driver, admin) = (it.unhurried_driver().await?, it.direct_client().await?);
     // An event puts the batch's home with the hold. The home votes last, so the balance is blamed.
     let catalog = &it.admin.describe().await?.catalog;
     let partition = |name: &str| catalog.partition_of_key(name.as_bytes());
@@ -26,7 +29,7 @@ pub async fn key_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
             Some(value) => batch.put(key.clone(), value),
             None => batch.delete(key.clone()),
         };
-        it.admin.commit(write(write(Batch::new(), &hold_key, hold), &balance_key, balance)).await
+        admin.commit(write(write(Batch::new(), &hold_key, hold), &balance_key, balance)).await
     };
     let key = |name: &str| json!({"table": TABLE, "key": name});
     let debit = json!({"kind": "add", "key": key("balance"), "delta": -10, "floor": 0});
@@ -58,16 +61,9 @@ pub async fn key_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
         batch["events"] = json!([{"stream": STREAM, "key": hold}]);
         let update =
             Op::Update { key: from_value(key(&hold))?, batch: from_value(batch)?, wait_ms: 0 };
-        let commit = it.relay.hold("taken by an update");
-        let meddling = async {
-            commit.until_holding().await?;
-            set(Some("another's"), during).await?;
-            let read = it.relay.hold(&hold);
-            drop(commit);
-            read.until_holding().await?;
-            anyhow::Ok(set(None, after).await?)
-        };
-        let (reply, _) = tokio::try_join!(driver.ask::<Receipt>(update), meddling)?;
+        let (before, between) = (set(Some("another's"), during), set(None, after));
+        let reply =
+            meddle(it, &driver, update, ["taken by an update", &hold], before, between).await?;
         let failure = json!(reply.err());
         let is_right = match expected.as_object() {
             Some(fields) => fields.iter().all(|(name, value)| failure[name] == *value),
@@ -83,7 +79,7 @@ pub async fn size_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
     const TABLE: &str = "sizes";
     it.admin.create_table(TABLE).await?;
     it.admin.create_stream(TABLE, None, Retention::default()).await?;
-    let driver = it.driver().await?;
+    let (driver, admin) = (it.unhurried_driver().await?, it.direct_client().await?);
     // The batch's home is with the hold, and votes last.
     let catalog = &it.admin.describe().await?.catalog;
     let partition = |name: &str| catalog.partition_of_key(name.as_bytes());
@@ -92,9 +88,7 @@ pub async fn size_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
     let set = async |is_held: bool, bytes: usize| {
         let (hold, blob) = (Key::new(TABLE, hold.clone()), Key::new(TABLE, "blob"));
         let batch = Batch::new().put(blob, vec![b'x'; bytes]);
-        it.admin
-            .commit(if is_held { batch.put(hold, "another's") } else { batch.delete(hold) })
-            .await
+        admin.commit(if is_held { batch.put(hold, "another's") } else { batch.delete(hold) }).await
     };
     it.admin.put(Key::new(TABLE, "sized by an update"), "").await?;
     let key = |name: &str| json!({"table": TABLE, "key": name});
@@ -122,19 +116,43 @@ pub async fn size_comes_and_goes(it: &Relayed<'_>) -> Result<()> {
         set(false, after).await?;
         let batch = from_value(batch.clone())?;
         let update = Op::Update { key: from_value(key(&hold))?, batch, wait_ms: 0 };
-        let commit = it.relay.hold("sized by an update");
-        let meddling = async {
-            commit.until_holding().await?;
-            set(true, during).await?;
-            let read = it.relay.hold(&hold);
-            drop(commit);
-            read.until_holding().await?;
-            anyhow::Ok(set(false, after).await?)
-        };
-        let (reply, _) = tokio::try_join!(driver.ask::<Receipt>(update), meddling)?;
+        let (before, between) = (set(true, during), set(false, after));
+        let reply =
+            meddle(it, &driver, update, ["sized by an update", &hold], before, between).await?;
         let failure = reply.err().map(|it| it.reason);
         let expected = (!must_commit).then_some("reads_too_large");
         ensure!(failure.as_deref() == expected, "{during} and then {after} bytes gave {failure:?}");
     }
     Ok(())
+}
+
+/// Runs the update. It does `before` while the relay holds the commit, and `between` while it holds the
+/// read that must follow the abort. The relay knows the two by their texts.
+async fn meddle<T>(
+    it: &Relayed<'_>,
+    driver: &Driver,
+    update: Op,
+    [in_commit, in_read]: [&str; 2],
+    before: impl Future<Output = Result<T, kore_client::CommitError>>,
+    between: impl Future<Output = Result<T, kore_client::CommitError>>,
+) -> Result<Reply<Receipt>> {
+    let commit = it.relay.hold_all(in_commit);
+    let meddling = async {
+        commit.until_holding().await?;
+        before.await?;
+        let read = it.relay.hold_all(in_read);
+        drop(commit);
+        read.until_holding().await?;
+        between.await?;
+        anyhow::Ok(())
+    };
+    let mut reply = pin!(driver.ask::<Receipt>(update));
+    tokio::select! {
+        biased;
+        meddled = meddling => meddled?,
+        reply = &mut reply => {
+            bail!("the update ended before it had read again: {:?}", reply?.map(|_| "committed"))
+        }
+    }
+    reply.await
 }

@@ -38,7 +38,11 @@ struct RustDriver {
 
 pub async fn run() -> Result<()> {
     let servers = std::env::var("KORE_SERVERS")?;
-    let client = match Client::builder().with_env()?.connect(servers.split(',')).await {
+    let mut builder = Client::builder().with_env()?;
+    if std::env::var_os("KORE_DRIVER_UNHURRIED").is_some() {
+        builder = builder.timeout(Duration::from_secs(50));
+    }
+    let client = match builder.connect(servers.split(',')).await {
         Ok(client) => client,
         Err(error) => return respond(0, Err(error.into())),
     };

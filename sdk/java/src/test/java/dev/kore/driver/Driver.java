@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import dev.kore.client.Batch;
+import dev.kore.client.ClientConfig;
 import dev.kore.client.GroupConfig;
 import dev.kore.client.GroupConsumer;
 import dev.kore.client.Handler;
@@ -50,7 +51,11 @@ public final class Driver {
   public static void main(String[] arguments) throws IOException {
     Driver driver;
     try {
-      driver = new Driver(KoreClient.connect());
+      var config = ClientConfig.fromEnvironment();
+      if (System.getenv("KORE_DRIVER_UNHURRIED") != null) {
+        config.timeout(Duration.ofSeconds(50));
+      }
+      driver = new Driver(KoreClient.connect(config));
     } catch (RuntimeException e) {
       respond(0, "error", Values.of(e));
       return;
