@@ -1,4 +1,4 @@
-//! Kafka Streams and distributed Connect, with their default settings, on a cluster of their own.
+//! Kafka Streams and distributed Connect, with nearly all default settings, on a cluster of their own.
 //!
 //! Each is stopped and started again with nothing but its compacted topics to go by. In between,
 //! those topics are compacted, and a node is killed for good.
@@ -36,7 +36,7 @@ struct Stage<'a> {
 
 pub async fn play(options: Options, home: &Path, logs: &Path) -> Result<Cast> {
     let cluster = Cluster::start(Options { partitions: CLUSTER_PARTITIONS, ..options })?;
-    let kore = Client::connect(cluster.addresses()).await?;
+    let kore = wait::patient_client().connect(cluster.addresses()).await?;
     let drivers = Drivers::new(home, &cluster.kafka_addresses(), logs);
     let stage = Stage { cluster: cluster.into(), kore, drivers, dir: logs };
 
@@ -66,8 +66,7 @@ impl Stage<'_> {
         application.signal(Signal::KILL);
         drop(application);
         fs::remove_dir_all(&state)?;
-        self.compact(CHANGELOG).await?;
-        ensure!(self.read(CHANGELOG).await?.len() == MERCHANTS as usize, "the changelog is wrong");
+        ensure!(self.compact(CHANGELOG).await? == MERCHANTS as usize, "the changelog is wrong");
         self.cluster.lock().kill(0);
 
         fs::create_dir_all(&state)?;
@@ -132,7 +131,16 @@ impl Stage<'_> {
         let mut worker = self.drivers.start_connect(&port.address)?;
         configure("Printer", r#""topics": "numbers""#).await?;
         count(&mut worker, 0..50).await?;
-        // It saves offsets only once a minute, or when it is stopped.
+        // A last save, as it stops, would have no retry if it met the kill of a node.
+        wait::until(async || {
+            let saved = self.read("connect-offsets").await?.into_iter();
+            let mut saved = saved.filter_map(|it| it.event.value);
+            ensure!(saved.any(|it| it == r#"{"next":50}"#), "the source has not saved its offset");
+            let lag = self.kore.describe_group("connect-Printer").await?.lag();
+            ensure!(lag == Some(0), "the sink's lag is {lag:?}");
+            Ok(())
+        })
+        .await?;
         worker.signal(Signal::TERM);
         worker.drain().await?;
         for topic in ["connect-configs", "connect-offsets", "connect-status"] {
@@ -142,7 +150,8 @@ impl Stage<'_> {
     }
 
     /// Hastens the compaction of a topic that has asked for it, and waits until each key is left once.
-    async fn compact(&self, topic: &str) -> Result<()> {
+    /// Returns how many those are. A second read might reach a replica that has yet to compact.
+    async fn compact(&self, topic: &str) -> Result<usize> {
         let old = self.kore.stream(&topic.into()).await?.retention;
         let compaction = old.compaction.map(|it| Compaction { max_lag: Duration::ZERO, ..it });
         ensure!(compaction.is_some(), "{topic} is not compacted");
@@ -152,7 +161,7 @@ impl Stage<'_> {
             let records = self.read(topic).await?;
             let keys: BTreeSet<_> = records.iter().map(|it| &it.event.key).collect();
             ensure!(keys.len() == records.len(), "{topic} has a key twice");
-            Ok(())
+            Ok(keys.len())
         })
         .await
     }

@@ -14,15 +14,17 @@ mod totals;
 mod transactions;
 mod wait;
 
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use futures::future::join_all;
 use kore_drivers::{Client, Drivers};
 use kore_local::{Cluster, Options};
+use tokio::runtime::Builder;
 
 use crate::story::Story;
 
@@ -54,8 +56,7 @@ struct Cast {
     began: Instant,
 }
 
-#[tokio::main(worker_threads = 2)]
-async fn main() -> Result<()> {
+fn main() -> Result<()> {
     let args = Args::parse();
     let clients = if args.only.is_empty() { Client::value_variants() } else { &args.only };
     let prepare = |suffix| -> Result<_> {
@@ -67,37 +68,42 @@ async fn main() -> Result<()> {
         let options = Options::new(env::current_exe()?.with_file_name("kore"));
         Ok((Options { partitions: 12, shards: Some(1), dir: Some(dir), ..options }, logs))
     };
-    let stories = async {
+    let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let stories = || {
         let mut casts = Vec::new();
         if !args.only_secured && !args.only_applications {
             let (options, logs) = prepare("")?;
-            casts.push(play(clients, options, &args.drivers, &logs).await?);
+            casts.push(runtime.block_on(play(clients, options, &args.drivers, &logs))?);
         }
         if !args.only_applications {
             let (options, logs) = prepare("-secured")?;
-            casts.push(secured::play(clients, options, &args.drivers, &logs).await?);
+            casts.push(runtime.block_on(secured::play(clients, options, &args.drivers, &logs))?);
         }
         anyhow::Ok(casts)
     };
-    // They spend most of their time waiting for timers, so they run beside the stories.
-    let applications = async {
-        if args.only_secured || !args.only.is_empty() {
-            return Ok(None);
-        }
+    let applications = || {
         let (options, logs) = prepare("-applications")?;
-        applications::play(options, &args.drivers, &logs).await.map(Some)
+        runtime.block_on(applications::play(options, &args.drivers, &logs))
     };
-    let transactions = async {
-        if args.only_secured || !args.only.is_empty() {
-            return Ok(None);
-        }
+    let transactions = || {
         let (options, logs) = prepare("-transactions")?;
-        transactions::play(options, &args.drivers, &logs).await.map(Some)
+        runtime.block_on(transactions::play(options, &args.drivers, &logs))
     };
-    let (stories, applications, transactions) =
-        tokio::try_join!(stories, applications, transactions)?;
-    let casts = stories.iter().chain(&applications).chain(&transactions);
-    let (passed, failed) = casts.fold((0, 0), |sum, it| (sum.0 + it.passed, sum.1 + it.failed));
+    // They spend most of their time waiting for timers, so they run side by side. Each cluster has a
+    // thread, because starting a node blocks it.
+    let casts = thread::scope(|scope| {
+        let mut others = Vec::new();
+        if !args.only_secured && args.only.is_empty() {
+            others = vec![scope.spawn(applications), scope.spawn(transactions)];
+        }
+        let mut casts = stories()?;
+        for other in others {
+            casts.push(other.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+        }
+        anyhow::Ok(casts)
+    })?;
+    let (passed, failed) =
+        casts.iter().fold((0, 0), |sum, it| (sum.0 + it.passed, sum.1 + it.failed));
     println!("conformance: {passed} passed, {failed} failed");
     ensure!(failed == 0, "the logs are in {}", args.out.display());
     Ok(())
@@ -105,7 +111,7 @@ async fn main() -> Result<()> {
 
 async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) -> Result<Cast> {
     let mut cluster = Cluster::start(options)?;
-    let kore = kore_client::Client::connect(cluster.addresses()).await?;
+    let kore = wait::patient_client().connect(cluster.addresses()).await?;
     let drivers = Drivers::new(home, &cluster.kafka_addresses(), logs);
 
     let mut cast = Cast { stories: Vec::new(), passed: 0, failed: 0, began: Instant::now() };

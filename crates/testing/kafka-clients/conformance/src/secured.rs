@@ -8,14 +8,14 @@ use kore_client::{Grant, Quotas, Token};
 use kore_drivers::{Client, Drivers, Login};
 use kore_local::{Cluster, Options};
 
-use crate::Cast;
 use crate::story::Story;
+use crate::{Cast, wait};
 
 /// Each client is a user with rights on its own topic and groups, and nothing else.
 pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) -> Result<Cast> {
     let mut cluster = Cluster::start(Options { secure: true, ..options })?;
     let (ca, root) = (cluster.ca_file(), Some(cluster.root_token_file()));
-    let kore = kore_client::Client::builder().with_files(Some(ca.clone()), root)?;
+    let kore = wait::patient_client().with_files(Some(ca.clone()), root)?;
     let kore = kore.connect(cluster.addresses()).await?;
     let drivers = Drivers::new(home, &cluster.kafka_addresses(), logs);
     let as_user = |user: &str, token: &Token| {
@@ -50,11 +50,19 @@ pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path
         story.intrude("idler", &idler, &["authorization", "not authorized"]).await
     })
     .await;
+    let has_intruders = !cast.stories.is_empty();
     cast.spare_slow_clients(clients);
     cast.lose_node(&mut cluster, 0).await?;
     cluster.check()?;
-    let audit = std::fs::read_to_string(cluster.data_dir(0).join("audit/refusals.log"));
-    let has_leak = audit.is_ok_and(|log| log.contains(token.expose()));
-    ensure!(!has_leak, "a token is in the audit log");
+    let mut audit = String::new();
+    for node in 0..cluster.nodes() {
+        let log = cluster.data_dir(node).join("audit/refusals.log");
+        // A node makes it at its first refusal.
+        if log.try_exists()? {
+            audit += &std::fs::read_to_string(log)?;
+        }
+    }
+    ensure!(!has_intruders || audit.contains("idler"), "no refusal is in the audit log");
+    ensure!(!audit.contains(token.expose()), "a token is in the audit log");
     Ok(cast)
 }

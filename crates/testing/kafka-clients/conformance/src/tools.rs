@@ -48,6 +48,8 @@ async fn administer_group(drivers: &Drivers, log: &[Record]) -> Result<()> {
     ensure!(count(drivers, GROUPS, &members, "console").await? == 1, "the member is not described");
     _ = drivers.run_tool(GROUPS, &on_group("--delete")).await;
     ensure!(count(drivers, GROUPS, "--list", NAME).await? == 1, "a group in use is not listed");
+    // It saves every few seconds. Its last save, as it leaves, has no retry.
+    wait::until(async || expect_lag(drivers, NAME, log, 0).await).await?;
     member.leave().await?;
     expect_lag(drivers, NAME, log, 0).await?;
 

@@ -19,6 +19,7 @@ use crate::{Cast, wait};
 
 const PRODUCERS: [Client; 3] = [Client::Java, Client::Python, Client::FranzGo];
 const PARTITIONS: u32 = 3;
+const CLEAN_STOPS_MAX: usize = 4;
 
 struct Stage {
     kore: kore_client::Client,
@@ -29,7 +30,7 @@ struct Stage {
 pub async fn play(options: Options, home: &Path, logs: &Path) -> Result<Cast> {
     // Two of each topic's partitions share a Raft group.
     let mut cluster = Cluster::start(Options { raft_groups: Some(2), ..options })?;
-    let kore = kore_client::Client::connect(cluster.addresses()).await?;
+    let kore = wait::patient_client().connect(cluster.addresses()).await?;
     for name in PRODUCERS.map(topic).into_iter().chain(["payments", "totals"].map(String::from)) {
         kore.create_stream(name, Some(PARTITIONS), Retention::default()).await?;
     }
@@ -87,12 +88,7 @@ impl Stage {
     async fn streams(&self, cluster: &mut Cluster, state: &Path) -> Result<()> {
         let start = || fs::create_dir_all(state).map(|()| self.drivers.start_totals(state))?;
         let mut application = start()?;
-        self.payments.flow_during(&self.kore, self.await_progress()).await?;
-        self.await_totals().await?;
-        // Its checkpoint has the offsets that Produce reported, which must be those of the commit.
-        application.tell("restart").await?;
-        let restored = application.hear().await?;
-        ensure!(restored == "restored 0", "after a clean stop it {restored}");
+        self.stop_cleanly(&mut application).await?;
         for node in 0..cluster.nodes() {
             let crashes = async {
                 self.await_progress().await?;
@@ -116,6 +112,20 @@ impl Stage {
         application.finish().await?;
         self.await_totals().await?;
         Ok(fs::remove_dir_all(state)?)
+    }
+
+    /// Its checkpoint has the offsets that Produce reported, which must be those of the commit, or it
+    /// restores after every stop. A stall that outlasts its session spoils only one stop.
+    async fn stop_cleanly(&self, application: &mut Child) -> Result<()> {
+        let mut said = Vec::new();
+        while said.last().is_none_or(|it| it != "restored 0") {
+            ensure!(said.len() < CLEAN_STOPS_MAX, "after clean stops it said {said:?}");
+            self.payments.flow_during(&self.kore, self.await_progress()).await?;
+            self.await_totals().await?;
+            application.tell("restart").await?;
+            said.push(application.hear().await?);
+        }
+        Ok(())
     }
 
     async fn await_progress(&self) -> Result<()> {

@@ -3,10 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kore_client::{Client, ClientBuilder};
 use tokio::time::{Instant, sleep, timeout};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(200);
+
+/// For the native client, whose calls often follow a kill, and are not what is on trial.
+pub fn patient_client() -> ClientBuilder {
+    Client::builder().timeout(WAIT_TIMEOUT / 2)
+}
 
 /// Tries until it succeeds.
 pub async fn until<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {

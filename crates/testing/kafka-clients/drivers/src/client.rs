@@ -191,7 +191,7 @@ impl Drivers {
         let settings = format!(
             "bootstrap.servers={brokers} listeners=http://{rest_address} group.id=connect \
              config.storage.topic=connect-configs offset.storage.topic=connect-offsets \
-             status.storage.topic=connect-status \
+             status.storage.topic=connect-status offset.flush.interval.ms=1000 \
              key.converter=org.apache.kafka.connect.json.JsonConverter \
              value.converter=org.apache.kafka.connect.json.JsonConverter"
         );
