@@ -164,7 +164,14 @@ async fn a_client_commits_at_a_leader_that_only_other_nodes_reach() {
     leader.address = silent.local_addr().unwrap().to_string();
     // No later map may bring the right address back.
     Arc::make_mut(&mut map).version += 1000;
-    let client = kore.client.to_builder().with_map(map);
-    client.put(kore.key_on(0, "order"), "paid").await.unwrap();
-    client.put(kore.key_on(2, "order"), "paid").await.unwrap();
+    // A busy machine may make any call late, but not the first of every new client.
+    until("a client has found a detour within the default timeout", async || {
+        let client = kore.client.to_builder().with_map(map.clone());
+        client.put(kore.key_on(0, "order"), "paid").await.unwrap();
+        let hasty = client.with_timeout(Duration::from_secs(5));
+        let is_in_time = hasty.put(kore.key_on(2, "order"), "paid").await.is_ok();
+        client.put(kore.key_on(2, "order"), "paid").await.unwrap();
+        is_in_time
+    })
+    .await;
 }

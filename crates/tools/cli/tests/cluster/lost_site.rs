@@ -153,21 +153,27 @@ async fn a_lost_site_that_returns_takes_no_write_though_one_node_outlived_its_ma
 
 #[tokio::test]
 async fn a_site_that_returns_fires_no_timer_until_an_operator_says_that_it_may() {
-    let (mut kore, store) = with_standby(1).await;
-    kore.run("table create timers --changes fired").text();
+    let mut ttl = Duration::from_secs(3);
+    // On a busy machine the timer may fire before the stop, and then a longer one is tried.
+    let (mut kore, store) = loop {
+        let (mut kore, store) = with_standby(1).await;
+        kore.run("table create timers --changes fired").text();
+        let began = std::time::Instant::now();
+        kore.run(&format!("table put timers order due --ttl {}s", ttl.as_secs())).text();
+        kore.nodes.kill(0);
+        if began.elapsed() < ttl {
+            break (kore, store);
+        }
+        ttl *= 2;
+    };
     let fired = |kore: &Kore| kore.run("stream fetch fired --json").text().lines().count() > 1;
-    let began = std::time::Instant::now();
-    kore.run("table put timers order due --ttl 3s").text();
-    kore.nodes.kill(0);
-    // On a busy machine the timer may have fired before the stop.
-    let was_due = began.elapsed() >= Duration::from_secs(3);
     kore.nodes.restart(0).unwrap();
     await_doubt(&kore).await;
-    tokio::time::sleep(OUTAGE).await;
+    tokio::time::sleep(2 * ttl).await;
     // It serves no fetch, but a backup shows what it has.
     let created = kore.run(&format!("backup create {} --json", store.location())).json();
     let verified = store.run("verify", &format!("{} --json", crate::backup::name(&created))).json();
-    assert!(was_due || verified["events"] == 1, "{verified}");
+    assert_eq!(verified["events"], 1, "{verified}");
     kore.run(&format!("standby forget {}", store.location())).text();
     until("the timer fires", async || fired(&kore)).await;
 }

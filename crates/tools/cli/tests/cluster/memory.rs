@@ -1,6 +1,6 @@
 //! No client can push a node past `--memory-limit`, or make the cluster refuse others' writes.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{SinkExt, StreamExt, stream};
@@ -86,8 +86,15 @@ async fn half_sent_kafka_requests() {
 async fn a_sender_that_stalls_is_disconnected_though_there_is_room() {
     let kore = start(1).await;
     let stall = async |transport| {
-        let mut socket = send_half(&kore, transport, 100_000).await;
-        _ = soon(socket.read_to_end(&mut Vec::new())).await;
+        // The node looks once a second. A busy machine may delay any look, but not all.
+        until("a sender is disconnected soon after its 10 seconds", async || {
+            let began = Instant::now();
+            let mut socket = send_half(&kore, transport, 100_000).await;
+            _ = soon(socket.read_to_end(&mut Vec::new())).await;
+            assert!(began.elapsed() >= Duration::from_secs(10), "{transport:?} had no time");
+            began.elapsed() < Duration::from_secs(13)
+        })
+        .await
     };
     join_all(Transport::ALL.map(stall)).await;
 }
