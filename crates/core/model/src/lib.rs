@@ -22,6 +22,7 @@ mod ids;
 mod index;
 mod key_placement;
 mod layout;
+mod lifetime;
 pub mod limits;
 mod look_up;
 mod offset_commit;
@@ -75,6 +76,7 @@ pub use index::{
 };
 pub use key_placement::{KeyClaim, KeyPlacement};
 pub use layout::{EndOffsets, EventLogId, Layout};
+pub use lifetime::Lifetime;
 pub use look_up::{IndexStamp, IndexStamps, LookUp, LookUpProgress};
 pub use offset_commit::{CommittedOffset, GroupTable, OffsetCommit, PartitionCommit};
 pub use outcome::{

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use crate::{
-    Append, Batch, Condition, Event, Expect, Invalid, Key, Mutation, OffsetCommit, Request,
-    RequestId, Scan, ScanDetail, ScanView, TotalsMerge, Write,
+    Append, Batch, Condition, Event, Expect, Invalid, Key, Lifetime, Mutation, OffsetCommit,
+    Request, RequestId, Scan, ScanDetail, ScanView, TotalsMerge, Write,
 };
 
 /// The longest name of a table, stream or group. It is Kafka's limit for a topic.
@@ -171,8 +171,17 @@ fn writes_a_key_twice(writes: &[Write]) -> bool {
 
 /// Checks a request ID under which an outcome is to be stored.
 pub fn check_id(id: &RequestId) -> Result<(), Invalid> {
+    let RequestId::Chosen { keep, .. } = id else { return Ok(()) };
     check_id_name(id)?;
-    if let RequestId::Chosen { keep, .. } = id { check_lifetime(*keep) } else { Ok(()) }
+    Lifetime::try_from(*keep).map(drop)
+}
+
+/// Checks a request ID that is only looked up. An undated one's time to keep does not matter then.
+pub fn check_inspected_id(id: &RequestId) -> Result<(), Invalid> {
+    match id {
+        RequestId::Chosen { first_sent: None, .. } => check_id_name(id),
+        _ => check_id(id),
+    }
 }
 
 /// Refuses a client's request whose undated ID could give a wrong answer.
@@ -194,8 +203,7 @@ pub fn check_undated(request: &Request) -> Result<(), Invalid> {
     }
 }
 
-/// Checks a request ID that is only looked up, so that its time to keep does not matter.
-pub fn check_id_name(id: &RequestId) -> Result<(), Invalid> {
+fn check_id_name(id: &RequestId) -> Result<(), Invalid> {
     let RequestId::Chosen { name, routing_key, .. } = id else { return Ok(()) };
     let size = name.len() + check_routing_key(routing_key.as_deref())?;
     at_most("a request ID's size in bytes", size, CHOSEN_ID_BYTES)?;
@@ -289,7 +297,7 @@ fn check_condition(condition: &Condition) -> Result<usize, Invalid> {
 fn check_mutation(mutation: &Mutation) -> Result<usize, Invalid> {
     match mutation {
         Mutation::Put { value, ttl } => {
-            ttl.map(check_lifetime).transpose()?;
+            ttl.map(Lifetime::try_from).transpose()?;
             check_value(value)
         }
         Mutation::Add(add) | Mutation::Escrow(add) if add.bounds().is_empty() => {
@@ -331,14 +339,6 @@ fn check_offset_commit(
         return malformed("a batch would move a committed offset back");
     }
     Ok(partitions.len() * (2 * check_name_size(group)? + check_name_size(member)?))
-}
-
-#[inline]
-pub fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {
-    if lifetime < Duration::from_millis(1) || lifetime > TTL {
-        return malformed("a TTL or a time to keep an ID is between 1 ms and 100 years");
-    }
-    Ok(())
 }
 
 /// Returns `size` if it is within `limit`. `what` names the quantity in the error.

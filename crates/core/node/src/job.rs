@@ -140,7 +140,7 @@ impl Job {
                 (log.partition, JobBody::Read(ReadQuery::EndOffset(log)))
             }
             Request::Inspect(id) => {
-                limits::check_id_name(id)?;
+                limits::check_inspected_id(id)?;
                 let query = ReadQuery::Outcome(RequestIdPart::cancellation(catalog, id));
                 (catalog.route(request)?, JobBody::Read(query))
             }

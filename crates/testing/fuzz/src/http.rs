@@ -16,7 +16,7 @@ const QUERIES: &[&str] = &[
     "from=oldest&partitions=3:120,4:end,5",
 ];
 const IDS: &[&str] = &[
-    "idempotency-key:\"pay-1\"\nidempotency-keep:1d 12h\nidempotency-first-sent:2027-01-31T09:00:00Z",
+    "idempotency-key:\"pay-1\"\nidempotency-keep:1d 12h 1us\nidempotency-first-sent:2027-01-31T09:00:00Z",
     "kore-request-id:01a2b3c4d5e6f708192a3b4c5d6e7f80",
 ];
 const LOGINS: &[&str] = &[

@@ -28,7 +28,7 @@ pub(crate) const BATCH: &str = r#"{"home": 1, "parts": [
   {"if_value": {"table": "t", "key": "c", "value": "\u00e9"}},
   {"if_next_offset": {"stream": "s", "partition": 0, "offset": 3}},
   {"get": {"table": "t", "key": "d"}},
-  {"put": {"table": "t", "key": "e", "value": "v", "ttl": "30d 1.5h"}},
+  {"put": {"table": "t", "key": "e", "value": "v", "ttl": "30d 1.5h 1us"}},
   {"delete": {"table": "t", "key": "f"}},
   {"add": {"table": "t", "key": "g", "delta": -30, "floor": 0, "ceiling": 1000}},
   {"append": {"stream": "s", "key": "k", "value": null, "headers": [{"name": "h", "value": "v"}]}}

@@ -58,7 +58,7 @@ impl BatchPlan {
 fn check_part((key, part): &(TransactionKey, TransactionPart)) -> Result<usize, Invalid> {
     let value = match part {
         TransactionPart::Put { value, ttl } => {
-            ttl.map(limits::check_lifetime).transpose()?;
+            ttl.map(kore_model::Lifetime::try_from).transpose()?;
             if key.table == TransactionTable::Staged {
                 check_staged(value).map(|()| value.len())?
             } else {

@@ -382,7 +382,7 @@ impl RequestIds {
 
     /// Whether an operator may have given up an ID that was to be kept for this long.
     pub fn may_be_given_up(&self, keep: Duration) -> bool {
-        self.given_up_over.is_some_and(|over| keep + limits::DATE_TOLERANCE > over)
+        self.given_up_over.is_some_and(|over| keep.saturating_add(limits::DATE_TOLERANCE) > over)
     }
 
     /// Carries out an operator's order. An ID is still kept for as long as a copy from the call that

@@ -789,7 +789,7 @@ fn check(request: &Request) -> Result<(), Invalid> {
         Request::Batch(batch) => limits::check_batch(batch).map(drop),
         Request::Get(key) => limits::check_key(key).map(drop),
         Request::EndOffset { stream, .. } => limits::check_name(stream),
-        Request::Inspect(id) => limits::check_id_name(id),
+        Request::Inspect(id) => limits::check_inspected_id(id),
         Request::Cancel(id) => limits::check_id(id),
         Request::Scan(scan) => limits::check_scan(scan),
         Request::Snapshot(_) | Request::Transaction(_) => Ok(()),

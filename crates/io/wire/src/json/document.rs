@@ -3,11 +3,10 @@
 
 use std::fmt;
 use std::marker::PhantomData;
-use std::time::Duration;
 
 use kore_model::{
-    Add, Append, Batch, Condition, Event, Expect, Header, Key, Mutation, Name, Offset, PartitionId,
-    StreamPartition, Version,
+    Add, Append, Batch, Condition, Event, Expect, Header, Key, Lifetime, Mutation, Name, Offset,
+    PartitionId, StreamPartition, Version,
 };
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -64,8 +63,8 @@ enum Part {
         key: JsonBytes,
         routing_key: Option<JsonBytes>,
         value: JsonBytes,
-        #[serde(default, deserialize_with = "super::duration::optional")]
-        ttl: Option<Duration>,
+        #[serde(default, deserialize_with = "super::duration::lifetime")]
+        ttl: Option<Lifetime>,
     },
     Delete {
         table: Name,
@@ -175,8 +174,10 @@ fn with_part(mut batch: Batch, part: Part) -> Batch {
             batch
         }
         Part::Get { table, key, routing_key } => batch.read(table_key(table, key, routing_key)),
-        Part::Put { table, key, routing_key, value, ttl } => batch
-            .write(table_key(table, key, routing_key), Mutation::Put { value: value.into(), ttl }),
+        Part::Put { table, key, routing_key, value, ttl } => {
+            let put = Mutation::Put { value: value.into(), ttl: ttl.map(Into::into) };
+            batch.write(table_key(table, key, routing_key), put)
+        }
         Part::Delete { table, key, routing_key } => {
             batch.delete(table_key(table, key, routing_key))
         }

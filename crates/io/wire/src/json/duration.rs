@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use humantime::DurationError;
+use kore_model::Lifetime;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
@@ -41,6 +42,11 @@ pub fn optional<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, 
     let text = Option::<String>::deserialize(from)?;
     let refuse = |why| D::Error::custom(format!("expected a duration: {why}"));
     text.as_deref().map(parse).transpose().map_err(refuse)
+}
+
+/// The same, for a TTL.
+pub fn lifetime<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Lifetime>, D::Error> {
+    optional(from)?.map(Lifetime::try_from).transpose().map_err(D::Error::custom)
 }
 
 #[cfg(test)]

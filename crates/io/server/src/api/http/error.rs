@@ -6,15 +6,25 @@
 use std::time::Duration;
 
 use axum::Json;
+use axum::extract::Request;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use kore_model::{AbortReason, FoundState, Invalid, NotAttempted, UnknownOutcome};
 use kore_wire::json::data::JsonBytes;
 use serde_json::{Value, json};
 
 use crate::metrics;
+
+/// The routes whose responses describe a batch that was sent earlier.
+const QUESTIONS: [&str; 2] = ["/v1/batch/outcome", "/v1/batch/cancel"];
+
+tokio::task_local! {
+    /// Whether the request that is being answered is for one of [`QUESTIONS`].
+    static IS_QUESTION: bool;
+}
 
 /// The response to a request that was aborted or not attempted, or whose outcome is unknown.
 pub struct HttpError {
@@ -27,6 +37,12 @@ pub fn malformed(why: impl ToString) -> HttpError {
     Invalid::Malformed(why.to_string()).into()
 }
 
+/// The outermost middleware, so that a failed question says "unknown", whichever layer refuses it.
+pub async fn mark_questions(request: Request, next: Next) -> Response {
+    let path = request.uri().path();
+    IS_QUESTION.scope(QUESTIONS.iter().any(|it| path.starts_with(it)), next.run(request)).await
+}
+
 impl HttpError {
     /// An error for a request that was not attempted, and that would fail again if it were retried.
     pub fn not_attempted(status: StatusCode, reason: &str, message: impl ToString) -> Self {
@@ -35,7 +51,7 @@ impl HttpError {
 
     /// For a question about a batch that has failed. The caller would take "not attempted" for the
     /// answer, and might send a batch that has committed again under a new ID.
-    pub fn unanswered(mut self) -> Self {
+    fn unanswered(mut self) -> Self {
         if self.body["outcome"] != "not_attempted" {
             return self;
         }
@@ -172,7 +188,10 @@ impl From<PathRejection> for HttpError {
 }
 
 impl IntoResponse for HttpError {
-    fn into_response(self) -> Response {
+    fn into_response(mut self) -> Response {
+        if IS_QUESTION.try_with(|it| *it) == Ok(true) {
+            self = self.unanswered();
+        }
         let mut response = (self.status, Json(self.body)).into_response();
         if let Some(wait) = self.retry_after {
             let seconds = (wait.as_secs_f64().ceil() as u64).max(1);

@@ -30,8 +30,6 @@ use super::{GatewayState, HttpGateway};
 use crate::security::{Principal, Protocol};
 
 const PROBES: [&str; 3] = ["/livez", "/readyz", "/readyz/strict"];
-/// The routes whose responses describe a batch that was sent earlier.
-const QUESTIONS: [&str; 2] = ["/v1/batch/outcome", "/v1/batch/cancel"];
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
@@ -102,9 +100,6 @@ pub async fn authenticate(
         Ok(principal) => {
             request.extensions_mut().insert(principal);
             next.run(request).await
-        }
-        Err(error) if QUESTIONS.contains(&request.uri().path()) => {
-            error.unanswered().into_response()
         }
         Err(error) => error.into_response(),
     };

@@ -27,7 +27,7 @@ use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
-use axum::middleware::{from_fn_with_state, map_request};
+use axum::middleware::{from_fn, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use kore_model::{NotAttempted, Timestamp};
@@ -135,6 +135,7 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
         ))
         .layer(from_fn_with_state(gateway.clone(), guard::authenticate))
         .layer(from_fn_with_state(gateway.clone(), metering::meter))
+        .layer(from_fn(error::mark_questions))
         .with_state(gateway)
 }
 

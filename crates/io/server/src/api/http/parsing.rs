@@ -4,6 +4,8 @@ use axum::extract::Query;
 use axum::http::header::HOST;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri};
 use kore_control::Token;
+use kore_model::Batch;
+use kore_wire::pb;
 
 use super::guard;
 use super::keyed_events::SearchParameters;
@@ -12,7 +14,7 @@ use super::streams::{PageParameters, TailParameters};
 use super::tables::{self, BatchParameters, GetParameters};
 
 /// Parses a request as each route would. Returns whether any took its query, and whether its
-/// headers and its body would do for a batch.
+/// headers and its body would do for a batch. It panics if a forwarded copy of that would differ.
 pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> [bool; 3] {
     let takes_query = Uri::try_from(target).is_ok_and(|uri| {
         let scan = |it: Query<ScanParameters>| {
@@ -31,9 +33,13 @@ pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> [bo
     };
     let headers: HeaderMap = headers.iter().filter_map(header).collect();
     let has_user = guard::token(&headers).is_none_or(|it| Token::from(&*it).user().is_some());
+    let (id, batch) = (tables::request_id(&headers).ok(), tables::parse_batch(body).ok());
+    let takes_body = batch.is_some();
     let takes_headers = has_user
         & headers.get(HOST).is_none_or(guard::is_localhost_or_ip)
         & tables::check_content_type(&headers).is_ok()
-        & tables::request_id(&headers).is_ok();
-    [takes_query, takes_headers, tables::parse_batch(body).is_ok()]
+        & id.is_some();
+    let batch = Batch { id: id.flatten(), ..batch.unwrap_or_default() };
+    assert_eq!(Batch::try_from(pb::Batch::from(batch.clone())), Ok(batch), "the wire changed it");
+    [takes_query, takes_headers, takes_body]
 }

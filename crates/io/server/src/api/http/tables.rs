@@ -15,7 +15,8 @@ use futures::StreamExt;
 use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
 use kore_model::{
-    Batch, Key, Receipt, Request, RequestId, Response, Row, Timestamp, WriteResult, limits,
+    Batch, Key, Lifetime, Receipt, Request, RequestId, Response, Row, Timestamp, WriteResult,
+    limits,
 };
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::JsonBatch;
@@ -93,7 +94,7 @@ pub async fn cancel(
     if headers.contains_key("idempotency-key") && !headers.contains_key("idempotency-keep") {
         let why = "to cancel a key, send its batch's Idempotency-First-Sent and Idempotency-Keep, \
                    which is `24h` if the batch had none";
-        return Err(malformed(why).unanswered());
+        return Err(malformed(why));
     }
     ask(&gateway, &principal, parameters, &headers, Request::Cancel).await
 }
@@ -106,13 +107,10 @@ async fn ask(
     headers: &HeaderMap,
     question: fn(RequestId) -> Request,
 ) -> Result<HttpResponse, HttpError> {
-    let answer = async {
-        let (api, id) = (gateway.api()?, required_id(headers)?);
-        let (request, time) = (question(id.clone()), parameters?.timeout);
-        let response = call(api, principal, request, 0, time).await?.response;
-        respond(Some(id), response)
-    };
-    answer.await.map_err(HttpError::unanswered)
+    let (api, id) = (gateway.api()?, required_id(headers)?);
+    let (request, time) = (question(id.clone()), parameters?.timeout);
+    let response = call(api, principal, request, 0, time).await?.response;
+    respond(Some(id), response)
 }
 
 /// When the caller first sent the batch, if it says.
@@ -215,6 +213,7 @@ pub fn check_content_type(headers: &HeaderMap) -> Result<(), HttpError> {
 pub fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
     let keep = header(headers, "idempotency-keep")?.map(duration::parse).transpose();
     let keep = keep.map_err(|why| malformed(format!("Idempotency-Keep is no duration: {why}")))?;
+    let keep = keep.map(Lifetime::try_from).transpose()?.map(Duration::from);
     let first_sent = first_sent(headers)?;
     match (header(headers, "idempotency-key")?, header(headers, "kore-request-id")?) {
         (Some(_), None) if first_sent.is_none() && keep.is_none() => Err(malformed(
@@ -229,7 +228,9 @@ pub fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
             Ok(Some(RequestId::Chosen { name, routing_key: None, first_sent, keep }))
         }
         (Some(_), Some(_)) => Err(malformed("send Idempotency-Key or Kore-Request-Id, not both")),
-        (None, _) if keep.is_some() => Err(malformed("Idempotency-Keep needs an Idempotency-Key")),
+        (None, _) if keep.is_some() || first_sent.is_some() => Err(malformed(
+            "Idempotency-First-Sent and Idempotency-Keep need an Idempotency-Key, and none arrived",
+        )),
         (None, generated) => Ok(generated.map(str::parse).transpose()?.map(RequestId::Generated)),
     }
 }

@@ -5,5 +5,6 @@ mod api;
 mod console;
 mod keyed_events;
 mod monitoring;
+mod retries;
 pub mod security;
 mod traces;
