@@ -309,7 +309,13 @@ impl ClusterMap {
                 self.catalog.topic_configs.remove(&id);
                 self.dropping.insert(Collection::Stream(id), name);
             }
-            MetadataChange::AlterUser { name, change } => self.users.alter(name, change)?,
+            MetadataChange::AlterUser { name, change } => {
+                let is_drop = change == UserChange::Drop;
+                self.users.alter(name.clone(), change)?;
+                if is_drop && self.cluster_version >= ClusterVersion::DROPPED_USERS {
+                    self.users.record_dropped(&name);
+                }
+            }
             MetadataChange::FreeName { of } => _ = self.dropping.remove(&of),
             MetadataChange::ReserveNumbers { poll, highest } => self.reserve_numbers(poll, highest),
             MetadataChange::RecordLiveness(changes) => {

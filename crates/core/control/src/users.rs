@@ -5,7 +5,7 @@ use std::fmt;
 use std::num::NonZero;
 use std::str::FromStr;
 
-use derive_more::{Deref, Display};
+use derive_more::Display;
 use kore_model::{Invalid, Name, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,10 @@ const ENTRIES_MAX: usize = 10_000;
 const GRANTS_MAX: usize = 256;
 const TOKENS_MAX: usize = 32;
 const NAME_BYTES_MAX: usize = 64;
+/// Starts the entry that records a dropped user's name. It sorts after every character of a name.
+const DROPPED: &str = "~";
+/// The most names of dropped users that are recorded. Beyond that, any name may have been one.
+const DROPPED_MAX: usize = 10_000;
 const TOKEN_PREFIX: &str = "kore_";
 
 /// A secret by which a user logs in: `kore_`, the user's name, `_` and 256 random bits in hex.
@@ -69,8 +73,9 @@ pub enum UserChange {
     SetQuotas(Quotas),
 }
 
-/// All the users but [`ROOT`], by name.
-#[derive(Clone, Debug, Default, Deref, PartialEq, Eq, Serialize, Deserialize)]
+/// All the users but [`ROOT`], by name. The names of dropped ones are empty entries of the same map,
+/// so they go wherever the users go, such as into a backup.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users(BTreeMap<Name, User>);
 
 impl Token {
@@ -199,6 +204,38 @@ impl User {
 }
 
 impl Users {
+    pub fn get(&self, name: &str) -> Option<&User> {
+        self.0.get(name).filter(|_| name < DROPPED)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Name, &User)> {
+        self.0.iter().take_while(|(name, _)| &name[..] < DROPPED)
+    }
+
+    pub fn to_map(&self) -> BTreeMap<Name, User> {
+        self.iter().map(|(name, user)| (name.clone(), user.clone())).collect()
+    }
+
+    /// Whether there has never been a user.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether an earlier user may have had this name, and so have stored outcomes under it.
+    pub fn may_be_reused(&self, name: &str) -> bool {
+        self.0.contains_key(&*format!("{DROPPED}{name}")) || self.has_most_dropped()
+    }
+
+    pub(crate) fn record_dropped(&mut self, name: &str) {
+        if !self.has_most_dropped() {
+            self.0.insert(format!("{DROPPED}{name}").into(), User::default());
+        }
+    }
+
+    fn has_most_dropped(&self) -> bool {
+        self.0.len() >= DROPPED_MAX && self.0.len() - self.iter().count() >= DROPPED_MAX
+    }
+
     /// Applies the change. On an error nothing has changed.
     pub fn alter(&mut self, name: Name, change: UserChange) -> Result<(), Invalid> {
         check_name(&name)?;
@@ -221,7 +258,7 @@ impl Users {
                 user
             }
         };
-        let others = self.0.iter().filter(|(other, _)| **other != name);
+        let others = self.iter().filter(|(other, _)| **other != name);
         let entries = others.map(|(_, other)| other.entries()).sum::<usize>() + user.entries();
         limits::at_most("the number of users, grants and tokens", entries, ENTRIES_MAX)?;
         limits::at_most("a user's number of grants", user.grants.len(), GRANTS_MAX)?;
@@ -261,6 +298,19 @@ mod tests {
         assert!(users.alter("a".into(), UserChange::RevokeToken(TokenId(1))).is_err());
         assert!(users.alter("b".into(), UserChange::Drop).is_err());
         assert_eq!(users, before);
+    }
+
+    #[test]
+    fn dropped_names_are_no_users_and_are_bounded() {
+        let mut users = Users::default();
+        for number in 0..=DROPPED_MAX {
+            assert_eq!(users.may_be_reused("new"), number == DROPPED_MAX);
+            users.record_dropped(&number.to_string());
+            assert!(users.may_be_reused(&number.to_string()));
+        }
+        users.alter("0".into(), UserChange::Create(User::default())).unwrap();
+        assert_eq!((users.iter().count(), users.0.len()), (1, DROPPED_MAX + 1));
+        assert!(users.get("0").is_some() && users.get("~0").is_none());
     }
 
     #[test]

@@ -57,6 +57,8 @@ impl ClusterVersion {
     pub const TIER_PLACES: Self = Self(7);
     /// A node can switch to the program that is installed in its place.
     pub const SWITCHING: Self = Self(8);
+    /// The map records the names of dropped users.
+    pub(crate) const DROPPED_USERS: Self = Self(9);
 
     /// The version that this build writes.
     pub fn latest() -> Self {

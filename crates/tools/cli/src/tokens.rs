@@ -13,7 +13,7 @@ use crate::output::{Time, note};
 pub fn note_restored(map: &ClusterMap, cut: Timestamp) {
     note_all(
         &format!("This cluster has the users, rights and tokens of {}", Time(cut)),
-        &map.users,
+        &map.users.to_map(),
     );
 }
 

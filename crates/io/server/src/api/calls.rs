@@ -67,9 +67,16 @@ impl Api {
             }
             let action = self.action_to_audit(&request)?;
             let altered_group = GroupSettingsRow::altered_by(&request).map(str::to_owned);
+            let checks_answer = self.node.auth.may_find_anothers_outcome(principal, &request);
             let run =
                 self.respond(principal, &mut request, options, &mut generated_id, permit.cost);
-            let Some(action) = action else { return run.await };
+            let Some(action) = action else {
+                let response = run.await?;
+                if checks_answer {
+                    self.node.auth.authorize_answer(principal, &response)?;
+                }
+                return Ok(response);
+            };
             let outcome = |response: &Result<_, _>| match response {
                 Ok(Response::Final(Ok(_)) | Response::Replayed(Ok(_))) => "done".into(),
                 Ok(Response::NotAttempted(why)) | Err(why) => format!("not attempted: {why}"),

@@ -2,7 +2,6 @@
 //! result back. [`super::grpc_login`] has already checked the token, and the right on the cluster
 //! if the method needs one.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -210,7 +209,7 @@ impl Kore for GrpcService {
     }
 
     async fn list_users(&self, _: Request<pb::Unit>) -> Reply<pb::UserList> {
-        reply(BTreeMap::clone(&self.0.node.current_map().await.map_err(to_status)?.users))
+        reply(self.0.node.current_map().await.map_err(to_status)?.users.to_map())
     }
 
     async fn describe(

@@ -174,6 +174,7 @@ impl Api {
             && !has_snapshot
             && !matches!(&call.request, Request::Batch(it) if it.checks_offsets)
             && !principal.may_reroute(&call.request)
+            && !self.node.auth.may_find_anothers_outcome(principal, &call.request)
         {
             self.node
                 .auth

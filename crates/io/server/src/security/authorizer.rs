@@ -79,7 +79,7 @@ impl SecuredState {
 #[derive(Clone)]
 pub struct Authorizer {
     security: Arc<Security>,
-    view: Arc<LocalView>,
+    pub(super) view: Arc<LocalView>,
 }
 
 impl Authorizer {

@@ -4,12 +4,17 @@
 //! nobody can take another user's ID first, or send it to learn that batch's outcome. Nothing below
 //! the API knows of users, and the caller never sees the hashed ID.
 //!
-//! The hash must never change: a retry has to get the same ID as its first attempt.
+//! The hash must never change: a retry has to get the same ID as its first attempt. So a user that is
+//! dropped and created again keeps its IDs, and a question must not show it what the first one read.
 
 use bytes::Bytes;
-use kore_model::{GeneratedId, Request, RequestId, limits};
+use kore_control::{Permission, Right};
+use kore_model::{
+    AbortReason, FinalOutcome, FoundState, GeneratedId, Invalid, Request, RequestId, Response,
+    WriteResult, limits,
+};
 
-use super::Principal;
+use super::{Authorizer, Principal};
 
 /// A routing key is cut to this length, so that it fits in an ID together with the hash.
 const ROUTING_KEY_BYTES_MAX: usize = limits::CHOSEN_ID_BYTES - blake3::OUT_LEN;
@@ -28,6 +33,41 @@ impl Principal {
         let (Request::Inspect(id) | Request::Cancel(id)) = request else { return false };
         let RequestId::Chosen { name, routing_key, .. } = id else { return false };
         self.user().is_some() && routing_key.as_ref().unwrap_or(name).len() > ROUTING_KEY_BYTES_MAX
+    }
+}
+
+impl Authorizer {
+    /// Whether the request is a question that may find an outcome of an earlier user of this name. A
+    /// batch needs no such care, since it gets only the outcome of an equal batch, and has its rights.
+    pub fn may_find_anothers_outcome(&self, principal: &Principal, request: &Request) -> bool {
+        matches!(request, Request::Inspect(_) | Request::Cancel(_))
+            && principal.user().is_some_and(|name| self.view.borrow_map().users.may_be_reused(name))
+    }
+
+    /// Checks that the principal may see the answer to such a question. An outcome does not name the
+    /// tables of its values, so those need the right to read every table.
+    pub fn authorize_answer(&self, principal: &Principal, to: &Response) -> Result<(), Invalid> {
+        match to {
+            Response::Final(outcome) | Response::Replayed(outcome) if has_values(outcome) => {
+                self.authorize(principal, Permission::table(Right::Read, "*"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn has_values(outcome: &FinalOutcome) -> bool {
+    match outcome {
+        Ok(receipt) => {
+            !receipt.reads.is_empty()
+                || receipt.writes.iter().any(|it| matches!(it, WriteResult::Counter { .. }))
+        }
+        Err(reason) => matches!(
+            reason,
+            AbortReason::ConditionFailed { found: FoundState::Present { value: Some(_), .. }, .. }
+                | AbortReason::OutOfBounds { .. }
+                | AbortReason::Overflow { .. }
+        ),
     }
 }
 

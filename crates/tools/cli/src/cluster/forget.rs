@@ -13,7 +13,8 @@ use crate::output::Output;
 
 pub const WARNING: &str = "\
 This cannot be undone, and it concerns the IDs of all users. After `values`, a retry is still not \
-applied, but its receipt may have no reads. After `ids`, A RETRY IS APPLIED A SECOND TIME.";
+applied, but its receipt may have no reads. After `ids`, a retry gets \"too old\", and UNDER AN \
+UNDATED ID IT IS APPLIED A SECOND TIME.";
 
 const PARTITIONS_AT_ONCE: usize = 8;
 
