@@ -182,6 +182,9 @@ pub enum MetadataChange {
         table: Name,
         name: Name,
     },
+    /// Replaces the map, whatever it was, and raises it to [`ClusterVersion::STORED_ORIGIN`]. Only
+    /// the control group's leader proposes it.
+    Rebase(Box<ClusterMap>),
 }
 
 /// An entry of the control group's log: a change, and a token that deduplicates it.
@@ -231,6 +234,11 @@ impl ClusterMap {
                     *self = *map;
                 }
                 return Ok(());
+            }
+            MetadataChange::Rebase(map) => {
+                *self = *map;
+                let change = MetadataChange::Upgrade(ClusterVersion::STORED_ORIGIN);
+                return self.apply(MetadataProposal { token: proposal.token, change });
             }
             MetadataChange::Join { disk, address, rack } => {
                 self.join(self.newcomer(disk, address, rack))?

@@ -10,7 +10,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMember, ClusterVersion, NodeKeys, Placement, Tears, Users};
+use crate::{ClusterMember, ClusterVersion, Founder, NodeKeys, Placement, Tears, Users};
 
 /// A cluster of more nodes than this is *large*. See [`ClusterMap::is_large`].
 const SMALL_NODES_MAX: usize = 64;
@@ -107,7 +107,7 @@ pub struct ClusterMap {
     /// An operator has declared that no disk is ever replaced with an old copy. A restarted replica
     /// then needs only a quorum of its peers, as in plain Raft.
     pub trusts_disks: bool,
-    /// The address that each founder had in the first map, if it has moved since.
+    /// If there are no `founders`: the address that each had in the first map, if it has moved since.
     pub first_addresses: BTreeMap<NodeId, String>,
     /// The retired members that an operator declared lost. They can never come back.
     pub lost: BTreeSet<NodeId>,
@@ -128,6 +128,9 @@ pub struct ClusterMap {
     /// Only nodes and backups have this.
     #[serde(default)]
     pub standby: crate::StandbyState,
+    /// See [`Self::first`]. Only nodes have them, and none of a cluster that an earlier release founded.
+    #[serde(default)]
+    pub founders: Vec<Founder>,
 }
 
 impl GroupId {
@@ -199,6 +202,7 @@ impl ClusterMap {
             control: Placement::new(Vec::new()),
             voters_are_chosen: false,
             last_founder: NodeId(members.len() as u32),
+            founders: members.values().map(Founder::from).collect(),
             members,
             placements: Vec::new(),
             catalog: Catalog {
@@ -224,16 +228,6 @@ impl ClusterMap {
         map.control = Placement::new(map.interleave(&map.ring).into_iter().take(voters).collect());
         map.place_when_ready();
         map.founded_at(ClusterVersion::latest())
-    }
-
-    /// Rebuilds the cluster's first map, from which the control group's log starts.
-    pub fn first(&self) -> Self {
-        let founders = self.members.range(..=self.last_founder).map(|(node, it)| {
-            let address = self.first_addresses.get(node).unwrap_or(&it.address);
-            ClusterMember::new(it.disk, address, &it.rack)
-        });
-        Self::bootstrap(self.cluster, self.settings, founders.collect())
-            .founded_at(self.first_cluster_version)
     }
 
     /// Whether enough nodes have joined for the partitions to be placed.

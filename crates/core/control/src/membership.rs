@@ -190,7 +190,7 @@ impl ClusterMap {
     fn write_address(&mut self, node: NodeId, address: String) {
         let member = self.members.get_mut(&node).expect("it is a member");
         let old = std::mem::replace(&mut member.address, address);
-        if node <= self.last_founder {
+        if node <= self.last_founder && self.founders.is_empty() {
             self.first_addresses.entry(node).or_insert(old);
         }
     }

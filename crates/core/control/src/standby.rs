@@ -167,6 +167,7 @@ impl MetadataChange {
             | Self::StartMoves(_)
             | Self::FinishMoves(_)
             | Self::Restore(_)
+            | Self::Rebase(_)
             | Self::TrustDisks(_)
             | Self::SetAddress { .. }
             | Self::SetRack { .. }

@@ -59,6 +59,8 @@ impl ClusterVersion {
     pub const SWITCHING: Self = Self(8);
     /// The map records the names of dropped users.
     pub(crate) const DROPPED_USERS: Self = Self(9);
+    /// The control group's log starts from a map that is stored.
+    pub const STORED_ORIGIN: Self = Self(9);
 
     /// The version that this build writes.
     pub fn latest() -> Self {
@@ -94,6 +96,9 @@ impl ClusterMap {
     pub fn founded_at(mut self, version: ClusterVersion) -> Self {
         assert_eq!(self.version, 1, "only a first map has no history");
         self.first_cluster_version = version;
+        if version < ClusterVersion::STORED_ORIGIN {
+            self.founders.clear();
+        }
         (self.cluster_version, self.target_cluster_version) = (version, version);
         self.members.values_mut().for_each(|it| it.versions = NodeVersions::only(version));
         self

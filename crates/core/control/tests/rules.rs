@@ -265,6 +265,7 @@ fn a_node_that_moves_displaces_another_and_leaves_the_first_map_as_it_was() {
     apply(&mut map, set(2, "host1")).unwrap();
     assert_eq!(map.node_at("host1"), Some(NodeId(2)));
     assert!(apply(&mut map, set(3, "")).is_err());
+    apply(&mut map, MetadataChange::SetRack { node: NodeId(1), rack: "z".into() }).unwrap();
     assert_eq!(map.first(), first);
 }
 

@@ -388,6 +388,11 @@ pub enum Effect {
     /// The node has recovered from its peers all that a damaged log lost, so the log's remains may
     /// be deleted.
     Repaired,
+    /// The node's replica of the control group had computed another map than the cluster's of this
+    /// version, and has dropped it. Only a bug, or a history that was lost, can cause that.
+    MapsDiffered {
+        version: u64,
+    },
     /// All of this process's replicas have been past probation, so its peers have met it. It comes
     /// at most once, when the WAL has that.
     Proven,

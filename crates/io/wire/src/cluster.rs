@@ -289,6 +289,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::Standby(_)
             | MetadataChange::RecordTear { .. }
             | MetadataChange::Restore(_)
+            | MetadataChange::Rebase(_)
             | MetadataChange::Supersede(_)
             | MetadataChange::ReserveNumbers { .. }
             | MetadataChange::SetAddress { .. }

@@ -102,6 +102,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             users: Default::default(),
             trusts_disks: map.trusts_disks,
             first_addresses: Default::default(),
+            founders: Vec::new(),
             node_keys: Default::default(),
             tears: Default::default(),
             standby: Default::default(),

@@ -40,6 +40,9 @@ pub struct Features {
     /// Have all nodes prepare for a quick start again and again, and usually restart together
     #[arg(long)]
     pub upgrades: bool,
+    /// Add churn, and every other change of the map that operators and nodes ask for. No mixed run does
+    #[arg(long)]
+    pub administration: bool,
     /// Have fewer faults, and end every run with `trust-disk` or `recover`
     #[arg(long, conflicts_with = "timers")]
     pub recovery: bool,
@@ -69,6 +72,7 @@ impl Features {
             upgrades: draw(),
             indexes: draw(),
             deltas: false,
+            administration: false,
         }
     }
 }

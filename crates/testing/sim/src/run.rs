@@ -174,7 +174,7 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
     let mut rng = SimRng::new(seed);
     let mut shape = Shape::draw(&mut rng).with_layout(&mut SimRng::new(seed.rotate_left(8) ^ 43));
     let mut churn = SimRng::new(!seed);
-    if churn.percent(CHURN_PERCENT) {
+    if churn.percent(CHURN_PERCENT) || features.administration {
         shape = shape.with_churn(&mut churn);
     }
     // Next to two clocks that have jumped, one that is slightly wrong would be followed, as it may.
@@ -201,6 +201,9 @@ fn simulate(seed: u64, features: Features, subscriber: &TraceSubscriber) -> Judg
     let mut nemesis = Nemesis::new(rng.fork(), &world.cluster);
     if features.upgrades {
         nemesis.add_upgrades();
+    }
+    if features.administration {
+        nemesis.add_administration();
     }
     let mut group_rng = SimRng::new(seed.rotate_left(32) ^ 1);
     let mut consumers = group_rng.percent(GROUPS_PERCENT).then(|| Consumers::new(group_rng));

@@ -60,6 +60,9 @@ pub struct Recipe {
     /// Write only one node that serves while a stop is in doubt. This needs cluster version 7 or less
     #[arg(long)]
     in_doubt: bool,
+    /// Write only six nodes whose racks are changed. This needs cluster version 8
+    #[arg(long)]
+    changed_racks: bool,
     /// Secure the cluster
     #[arg(long, requires = "brief")]
     secure: bool,
@@ -89,6 +92,11 @@ impl Recipe {
             let mut options = Options { fsync_delay: None, ..self.options()? };
             options.hosts.truncate(1);
             return crate::InDoubt::write(options, &self.archive);
+        }
+        if self.changed_racks {
+            let hosts = self.hosts(crate::ChangedRacks::NODES);
+            let options = Options { env: vec![], fsync_delay: None, hosts, ..self.options()? };
+            return crate::ChangedRacks::write(options, &self.archive);
         }
         if self.standby {
             let options = Options { env: vec![], fsync_delay: None, ..self.options()? };
@@ -120,9 +128,13 @@ impl Recipe {
         pack(&Fixture { directories, backup_name, backup }, &history.nodes, &self.archive)
     }
 
-    fn options(&self) -> Result<Options> {
+    fn hosts(&self, nodes: usize) -> Vec<Host> {
         let host =
             |node| Host { address: format!("127.77.{}.{node}:17420", self.subnet), prefix: vec![] };
+        (1..=nodes).map(host).collect()
+    }
+
+    fn options(&self) -> Result<Options> {
         // Without the request IDs, only its producer's row shows a Kafka retry to be one.
         let id_window = humantime::parse_duration(if self.kill { LONG } else { "2s" })?;
         let small = ["--log-size=1MiB", "--http-listen=off"].map(String::from);
@@ -130,7 +142,7 @@ impl Recipe {
             partitions: self.shared.unwrap_or(PARTITIONS),
             raft_groups: self.shared.map(|_| PARTITIONS),
             shards: Some(2),
-            hosts: (1..=NODES).map(host).collect(),
+            hosts: self.hosts(NODES),
             id_window: Some(id_window),
             // Batches then stay undecided for long enough to be caught so.
             fsync_delay: Some(Duration::from_millis(30)),

@@ -7,6 +7,7 @@
 //! - No check depends on the date, the machine or the nodes' addresses.
 
 mod brief;
+mod changed_racks;
 mod contents;
 mod history;
 mod in_doubt;
@@ -26,6 +27,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::brief::Brief;
+pub use self::changed_racks::ChangedRacks;
 pub use self::contents::Contents;
 pub use self::history::Recipe;
 pub use self::in_doubt::InDoubt;

@@ -1,5 +1,14 @@
 //! The node's replica of the control group, if it has one. That group's state is the cluster map,
 //! and its entries are changes to the map.
+//!
+//! Nodes discard data by the map, so two rules keep a replica from giving out a wrong one:
+//!
+//! - Its map overtakes the node's only after the two have been compared. If they differ, it goes on from
+//!   the node's, which is the one that the cluster has obeyed.
+//! - A map that [may rest on a guess](ClusterMap::may_rest_on_a_guess) is not obeyed. A leader with
+//!   such a map logs a [`MetadataChange::Rebase`] before any other change.
+//!
+//! See `journal/stored-origin.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -53,6 +62,10 @@ pub(super) struct ControlReplica {
     superseded: (Term, u64),
     /// The term in which we proposed a [`MetadataChange::Upgrade`], unless a Restore has followed it.
     upgraded: Term,
+    /// The term in which we proposed a [`MetadataChange::Rebase`].
+    rebased: Option<Term>,
+    /// The version of the last of the node's maps that was compared with ours.
+    compared: u64,
 }
 
 /// A proposed change whose caller is waiting for the result.
@@ -83,6 +96,8 @@ impl ControlReplica {
             restored: (Term(0), 0),
             superseded: (Term(0), 0),
             upgraded: Term(0),
+            rebased: None,
+            compared: 0,
         }
     }
 
@@ -109,6 +124,18 @@ impl ControlReplica {
         let mut map = self.map.clone();
         self.replayed.unapplied().filter_map(proposal).for_each(|it| _ = map.apply(it));
         map
+    }
+
+    /// Whether the node may install our map, and we may propose changes to it.
+    pub fn may_be_obeyed(&self) -> bool {
+        !self.map.may_rest_on_a_guess()
+            || self.replica.as_ref().is_some_and(|it| Some(it.term()) == self.rebased)
+    }
+
+    /// Our replica, if it may propose a change.
+    fn proposer(&mut self) -> Option<&mut RaftGroup> {
+        let may_propose = self.may_be_obeyed();
+        self.replica.as_mut().filter(|it| may_propose && it.can_propose())
     }
 
     /// Opens the replica if the map places one on this node, and discards it if not.
@@ -177,7 +204,7 @@ impl ControlReplica {
         {
             return cx.refuse(caller, NotAttempted::NotLeader { partition: None, leader: None });
         }
-        let is_busy = self.waiting.len() >= WAITING_MAX;
+        let is_busy = self.waiting.len() >= WAITING_MAX || !self.may_be_obeyed();
         match &mut self.replica {
             Some(replica) if replica.can_propose() && !is_busy => {
                 let LogEnd { term, index } = replica.log_end();
@@ -216,11 +243,12 @@ impl ControlReplica {
         cx: &mut Context,
     ) {
         self.drops.retain(|of, _| self.map.dropping.contains_key(of));
+        let may_propose = self.proposer().is_some();
         let Some(replica) = &mut self.replica else { return };
         for of in drops.into_iter().filter(|of| self.map.dropping.contains_key(of)) {
             let logged = self.drops.entry(of).or_default();
             logged.entry(group).and_modify(|it| *it = highest.max(*it)).or_insert(highest);
-            if logged.len() == self.map.placements.len() && replica.can_propose() {
+            if logged.len() == self.map.placements.len() && may_propose {
                 let highest = std::mem::take(logged).into_values().fold(0, u32::max);
                 let (token, change) =
                     (cx.state.rng.random(), self.map.change_after_drop(of, highest));
@@ -238,9 +266,7 @@ impl ControlReplica {
         highest: u32,
         cx: &mut Context,
     ) {
-        if self.replica.as_ref().is_some_and(RaftGroup::can_propose)
-            && self.map.version == cx.state.map.version
-        {
+        if self.proposer().is_some() && self.map.version == cx.state.map.version {
             if highest > self.map.last_name_id && !self.map.is_reserving_numbers() {
                 self.supersede(self.map.version + 1, cx);
             }
@@ -251,21 +277,18 @@ impl ControlReplica {
 
     /// Records a torn batch in the map, if we lead. The replica repeats its report until then.
     pub fn record_tear(&mut self, group: RaftGroupId, tear: u64, cx: &mut Context) {
-        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
-        if !self.map.tears.knows(group, tear) {
-            let change = MetadataChange::RecordTear { group, tear };
-            propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
+        if self.proposer().is_some() && !self.map.tears.knows(group, tear) {
+            self.propose_own(MetadataChange::RecordTear { group, tear }, cx);
         }
     }
 
     /// Takes our map past the version of a rival one, if we lead. Every node then takes ours.
     pub fn supersede(&mut self, rival: u64, cx: &mut Context) {
         self.upgrade(cx);
-        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
-        if rival >= self.map.version && (replica.term(), rival) > self.superseded {
-            self.superseded = (replica.term(), rival);
-            let change = MetadataChange::Supersede(rival);
-            propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
+        let Some(term) = self.proposer().map(|it| it.term()) else { return };
+        if rival >= self.map.version && (term, rival) > self.superseded {
+            self.superseded = (term, rival);
+            self.propose_own(MetadataChange::Supersede(rival), cx);
         }
     }
 
@@ -278,6 +301,9 @@ impl ControlReplica {
             self.clear_state();
             self.update_snapshot_state();
         }
+        if self.compare_maps(cx) {
+            self.update_snapshot_state();
+        }
         self.propose_first_changes(cx);
         self.replica.iter_mut().for_each(|replica| replica.advance_rebuild(cx));
         while let Some(ready) = self.replica.as_mut().and_then(|replica| replica.advance(cx)) {
@@ -286,6 +312,7 @@ impl ControlReplica {
             }
             for index in ready.indexes() {
                 let entry = self.replica.as_ref().expect("it has advanced").entry(index).clone();
+                self.compare_maps(cx);
                 let version = self.map.version;
                 let Some((token, result)) = self.apply(&entry).expect("a leader wrote it") else {
                     continue;
@@ -312,9 +339,28 @@ impl ControlReplica {
                     }
                 }
             }
+            self.compare_maps(cx);
             self.update_snapshot_state();
+            self.rebase(cx);
         }
         replies
+    }
+
+    /// Takes the node's map if that should equal ours and does not, and returns whether it did.
+    fn compare_maps(&mut self, cx: &mut Context) -> bool {
+        let obeyed = &*cx.state.map;
+        if self.compared == obeyed.version || !self.map.ends_like(obeyed) {
+            return false;
+        }
+        self.compared = obeyed.version;
+        if self.map == *obeyed {
+            return false;
+        }
+        if !self.map.may_rest_on_a_guess() {
+            cx.effects.push(Effect::MapsDiffered { version: obeyed.version });
+        }
+        self.map = obeyed.clone();
+        true
     }
 
     /// Adds the replies to those whose changes have been applied, or can no longer be awaited.
@@ -369,6 +415,11 @@ impl ControlReplica {
     /// some node still has. So the first change in a new epoch takes its term as the map's version,
     /// which is above all of those.
     fn apply_change(&mut self, proposal: MetadataProposal, term: Term) -> Result<(), NotAttempted> {
+        if let MetadataChange::Rebase(map) = proposal.change {
+            self.map = *map;
+            let change = MetadataChange::Upgrade(ClusterVersion::STORED_ORIGIN);
+            return self.apply_change(MetadataProposal { token: proposal.token, change }, term);
+        }
         let is_restore = matches!(proposal.change, MetadataChange::Restore(_));
         if is_restore || epoch(term) <= epoch(Term(self.map.version)) {
             return self.map.apply(proposal);
@@ -387,31 +438,49 @@ impl ControlReplica {
     /// committed even if the entries that made it are lost, because Raft groups may have moved by
     /// it.
     fn restore_newer_map(&mut self, cx: &mut Context) {
-        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
-        let restoring = (replica.term(), cx.state.map.version);
+        let Some(term) = self.proposer().map(|it| it.term()) else { return };
+        let restoring = (term, cx.state.map.version);
         if restoring.1 > self.map.version && restoring > self.restored {
             (self.restored, self.upgraded) = (restoring, Term(0));
-            let change = MetadataChange::Restore(ClusterMap::clone(&cx.state.map).into());
-            propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
+            self.propose_own(MetadataChange::Restore(ClusterMap::clone(&cx.state.map).into()), cx);
         }
     }
 
     /// Proposes what a leader must log before any other change. The upgrade comes last, because a
     /// restored map may be of an earlier cluster version.
     fn propose_first_changes(&mut self, cx: &mut Context) {
+        self.rebase(cx);
         self.restore_newer_map(cx);
         self.upgrade(cx);
     }
 
+    /// Gives the log an origin that no replica has to guess, if we lead and have applied all of it.
+    fn rebase(&mut self, cx: &mut Context) {
+        let replica = self.replica.as_ref();
+        let replica = replica.filter(|it| it.can_propose() && it.log_end().index == self.index);
+        let term = replica.and_then(RaftGroup::established_term).filter(|_| !self.may_be_obeyed());
+        let Some(term) = term else { return };
+        let obeyed = &*cx.state.map;
+        let is_ahead = self.map.version > obeyed.version || obeyed.predates_fence_of(&self.map);
+        let map = if is_ahead { &self.map } else { obeyed }.clone();
+        (self.rebased, self.restored) = (Some(term), (term, obeyed.version));
+        self.propose_own(MetadataChange::Rebase(map.into()), cx);
+    }
+
     /// Raises the cluster version to this release's, if we lead.
     fn upgrade(&mut self, cx: &mut Context) {
-        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
+        let Some(term) = self.proposer().map(|it| it.term()) else { return };
         let version = self.map.cluster_version.min(cx.state.map.cluster_version);
-        if version < ClusterVersion::latest() && self.upgraded != replica.term() {
-            self.upgraded = replica.term();
-            let change = MetadataChange::Upgrade(ClusterVersion::latest());
-            propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
+        if version < ClusterVersion::latest() && self.upgraded != term {
+            self.upgraded = term;
+            self.propose_own(MetadataChange::Upgrade(ClusterVersion::latest()), cx);
         }
+    }
+
+    /// Proposes a change for which nobody waits.
+    fn propose_own(&mut self, change: MetadataChange, cx: &mut Context) {
+        let replica = self.replica.as_mut().expect("only a leader proposes");
+        propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
     }
 
     /// Gives the Raft group the current map. It is small, so snapshots and truncation points carry
@@ -424,14 +493,14 @@ impl ControlReplica {
 
     /// Goes back to the map of an empty log.
     fn clear_state(&mut self) {
-        (self.map, self.index) = (self.map.first(), LogIndex(0));
+        (self.map, self.index, self.compared) = (self.map.first(), LogIndex(0), 0);
     }
 
     /// Takes the map from a snapshot or a truncation point, if that is ahead of ours.
     fn restore_state(&mut self, state: &[u8]) -> Result<(), Corrupt> {
         let (index, map) = decode_control_state(state)?;
         if index > self.index {
-            (self.index, self.map) = (index, map);
+            (self.index, self.map, self.compared) = (index, map, 0);
         }
         Ok(())
     }

@@ -54,7 +54,9 @@ impl MapLog {
 
     /// Records a change that took the map from `version` to the next.
     pub fn record(&mut self, version: u64, proposal: MetadataProposal) {
-        if version < self.end() || matches!(proposal.change, MetadataChange::Restore(_)) {
+        let is_whole =
+            matches!(proposal.change, MetadataChange::Restore(_) | MetadataChange::Rebase(_));
+        if version < self.end() || is_whole {
             return;
         } else if version > self.end() {
             (self.start, self.bytes) = (version, 0);

@@ -408,7 +408,7 @@ impl SystemWorker {
         }
         let earlier = cx.effects.len();
         let mut replies = self.control.process_ready(&mut self.map_log, cx);
-        if self.control.map.version > self.newest_version(cx) {
+        if self.control.map.version > self.newest_version(cx) && self.control.may_be_obeyed() {
             self.next_map = Some(Arc::new(self.control.map.clone()));
         }
         let map = self.next_map.take();

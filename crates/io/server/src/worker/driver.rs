@@ -301,6 +301,10 @@ impl WorkerDriver {
                 _ = node.clocks_accepted.send_replace(are_accepted)
             }
             Effect::Stopped => node.stopped.notify_one(),
+            Effect::MapsDiffered { version } => tracing::error!(
+                "this voter had computed another map than the cluster's of version {version}, and \
+                 goes on from the cluster's. Please report this"
+            ),
             Effect::Repaired => self.disks.flush_queue.forget_damage(),
         }
     }

@@ -596,12 +596,16 @@ impl Cluster {
                 }
                 Effect::Trusted => self.running(host).is_trust_unanswered = false,
                 Effect::Stopped => self.kill(host),
+                Effect::MapsDiffered { version } => {
+                    assert!(self.may_reuse_map_versions, "two voters' maps {version} differ")
+                }
                 Effect::Repaired => self.forget_damage(host),
             }
         }
     }
 
     fn compare_maps(&mut self, map: Arc<ClusterMap>) {
+        assert_eq!(map.founders, self.map.founders, "a change has altered the first map");
         if map.predates_fence_of(&self.map) {
             return;
         }

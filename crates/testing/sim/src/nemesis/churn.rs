@@ -106,7 +106,11 @@ impl Nemesis {
                 });
             }
         };
-        if let Some((&leader, change)) = cluster.leaders(GroupId::Control).first().zip(change) {
+        change.into_iter().for_each(|change| self.ask_for(change, cluster));
+    }
+
+    pub(super) fn ask_for(&mut self, change: MetadataChange, cluster: &mut Cluster) {
+        if let Some(&leader) = cluster.leaders(GroupId::Control).first() {
             info!("the operator asks for {change:?}");
             cluster.alter_cluster(leader, self.rng.bits(), change);
         }

@@ -4,6 +4,7 @@
 //! lost data and not yet caught up, and at most one clock is wrong by less than a minute. Any other
 //! faults may overlap.
 
+mod administration;
 mod churn;
 mod clean_stops;
 mod clocks;
@@ -76,6 +77,8 @@ pub enum Fault {
     PauseMachine,
     PauseManyMachines,
     Upgrade,
+    ChangeRack,
+    Administer,
 }
 
 const FAULTS: [Fault; 26] = {
@@ -407,6 +410,8 @@ impl Nemesis {
             | Fault::PlannedStop => self.churn(fault, victim, cluster, span),
             Fault::CleanStop => self.stop_cleanly(cluster, victim, span),
             Fault::CleanStopMany => self.stop_all_cleanly(cluster, victim, span),
+            Fault::ChangeRack => self.change_rack(cluster, victim),
+            Fault::Administer => self.administer(cluster, victim),
             Fault::Upgrade => self.upgrade(cluster, span),
             Fault::CleanStopTrap => self.begin_clean_stop_trap(cluster),
             Fault::MisplacedTrust | Fault::LostMajority => {

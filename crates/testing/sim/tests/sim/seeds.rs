@@ -104,6 +104,13 @@ fn a_fixed_set_passes_with_upgrades() {
 }
 
 #[test]
+fn a_fixed_set_passes_with_every_change_of_the_map() {
+    let features = Features { administration: true, ..Features::default() };
+    let report = pass_with("--administration", features, 40);
+    assert!(report.faults[&kore_sim::Fault::ChangeRack] > report.runs, "{report:?}");
+}
+
+#[test]
 fn a_fixed_set_passes_with_bundles() {
     let report = pass_with("--bundles", Features { bundles: true, ..Features::default() }, 30);
     assert!(report.rare_paths["a replica stored a bundle"] > report.runs / 2);

@@ -1,9 +1,12 @@
 //! A member's rack can change at a restart, and the status and the probes say when a stop is safe.
 
 use std::collections::BTreeSet;
+use std::fs;
 
-use kore_local::Options;
+use kore_local::{Cluster, Options};
+use kore_stored::{ChangedRacks, Shell};
 
+use crate::stored_data::{archive, start_old, unpack_for};
 use crate::support::load::Load;
 use crate::support::{Kore, until};
 
@@ -78,4 +81,58 @@ async fn a_node_is_strictly_ready_only_while_another_may_stop() {
     for http in [&first, &last] {
         until("it is ready", async || http.get("/readyz/strict").await.status == 200).await;
     }
+}
+
+/// Each of the moves needs voters that replay the control group's log from its start.
+fn move_voters_away_and_back(shell: &Shell) {
+    for voters in ["4,5,6", "1,2,3", "2,4,6"] {
+        shell.read(&format!("cluster voters {voters}")).unwrap();
+        shell.read(&format!("table create after-{}", voters.replace(',', "-"))).unwrap();
+        shell.run("cluster status --wait 60s").unwrap();
+    }
+}
+
+fn assert_all_had_one_map(nodes: &Cluster) {
+    for log in (0..nodes.nodes()).map(|node| fs::read_to_string(nodes.log_file(node)).unwrap()) {
+        assert!(!log.contains("another map") && !log.contains("control group lost"), "{log}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_voters_after_a_change_of_racks_lose_nothing() {
+    let mut kore = Kore::start(6).await;
+    let load = Load::start(&kore).await;
+    let racks = ["d", "e", "f", "a", "b", "c"];
+    kore.nodes.options_mut().own_flags = racks.map(|rack| vec![format!("--rack={rack}")]).into();
+    for node in 0..racks.len() {
+        kore.nodes.stop(node);
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+    }
+    move_voters_away_and_back(&Shell::of(&mut kore.nodes));
+    assert_all_had_one_map(&kore.nodes);
+    load.audit(&kore).await;
+}
+
+#[tokio::test]
+async fn directories_whose_racks_an_earlier_release_changed_take_new_voters() {
+    let _room = Kore::room().await;
+    let (mut nodes, stored): (_, ChangedRacks) =
+        unpack_for(&archive("changed-racks/42b4994d"), Kore::options(ChangedRacks::NODES));
+    nodes.options_mut().partitions = ChangedRacks::PARTITIONS;
+    start_old(&mut nodes);
+    let shell = Shell::of(&mut nodes);
+    move_voters_away_and_back(&shell);
+    stored.check(&shell).unwrap();
+
+    // An empty directory has no map from before the change, and a restart replays the log again.
+    nodes.wipe(1).unwrap();
+    nodes.restart(1).unwrap();
+    nodes.wait_ready().unwrap();
+    shell.run("cluster status --wait 60s").unwrap();
+    nodes.kill_all();
+    start_old(&mut nodes);
+    shell.read("table create last").unwrap();
+    stored.check(&shell).unwrap();
+    assert_all_had_one_map(&nodes);
 }
