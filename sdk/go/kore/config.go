@@ -34,22 +34,29 @@ type Config struct {
 }
 
 // ConfigFromEnv reads the same variables as the kore command: KORE_SERVERS, KORE_CA, and KORE_TOKEN
-// or KORE_TOKEN_FILE. Any of them may be unset.
+// or KORE_TOKEN_FILE. Any of them may be unset. What a pipe holds becomes a fixed setting.
 func ConfigFromEnv() (Config, error) {
 	config := Config{Token: os.Getenv("KORE_TOKEN"), TokenFile: os.Getenv("KORE_TOKEN_FILE"), CAFile: os.Getenv("KORE_CA")}
 	if servers := os.Getenv("KORE_SERVERS"); servers != "" {
 		config.Servers = strings.Split(servers, ",")
 	}
 	if config.TokenFile != "" && config.Token == "" {
-		if _, err := follow(config.TokenFile, parseToken); err != nil {
+		token, err := follow(config.TokenFile, parseToken)
+		if err != nil {
 			return Config{}, err
+		}
+		if !canReread(config.TokenFile) {
+			config.Token = token()
 		}
 	}
 	if config.CAFile == "" {
 		return config, nil
 	}
 	config.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
-	_, err := follow(config.CAFile, parseRoots)
+	roots, err := follow(config.CAFile, parseRoots)
+	if err == nil && !canReread(config.CAFile) {
+		config.TLS.RootCAs = roots()
+	}
 	return config, err
 }
 

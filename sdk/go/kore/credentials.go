@@ -73,6 +73,9 @@ func follow[T any](path string, parse func([]byte) (T, error)) (func() T, error)
 	return func() T {
 		lock.Lock()
 		defer lock.Unlock()
+		if !canReread(path) {
+			return value
+		}
 		if content, err := os.ReadFile(path); err == nil && !bytes.Equal(content, last) {
 			if parsed, err := parse(content); err == nil {
 				last, value = content, parsed
@@ -80,6 +83,12 @@ func follow[T any](path string, parse func([]byte) (T, error)) (func() T, error)
 		}
 		return value
 	}, nil
+}
+
+// canReread reports whether the file is a regular one. A pipe would be empty the second time, or block.
+func canReread(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 func parseRoots(pem []byte) (*x509.CertPool, error) {

@@ -1,6 +1,6 @@
 /** The settings of a client, of a group's member, and of a processor. */
 
-import { readFileSync } from "node:fs";
+import { readFileSync, statSync } from "node:fs";
 import { resolve } from "node:path";
 import type { ConnectionOptions } from "node:tls";
 import { checkStart, ifGiven, type Start, toPartition } from "./values.js";
@@ -49,7 +49,8 @@ function follow(name: string, sound: RegExp, expected: string): () => string {
   let last = read();
   return () => {
     try {
-      last = read();
+      // A pipe would be empty the second time, or block.
+      if (statSync(path).isFile()) last = read();
     } catch {
       // The last sound text stays.
     }

@@ -33,11 +33,19 @@ impl ClientBuilder {
     /// authorities. The token is in `KORE_TOKEN`, or in the file that `KORE_TOKEN_FILE` names. Any
     /// of them may be unset.
     pub fn with_env(self) -> Result<Self, Error> {
-        let path = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
-        let builder = self.with_files(path("KORE_CA"), path("KORE_TOKEN_FILE"))?;
-        Ok(match std::env::var("KORE_TOKEN") {
-            Ok(token) if !token.is_empty() => builder.token(&*token),
-            _ => builder,
-        })
+        self.with_files(path_in("KORE_CA"), None)?.with_token_of_env()
     }
+
+    /// Like [`Self::with_env`], but only for the token.
+    #[doc(hidden)]
+    pub fn with_token_of_env(self) -> Result<Self, Error> {
+        match std::env::var("KORE_TOKEN") {
+            Ok(token) if !token.is_empty() => Ok(self.token(&*token)),
+            _ => self.with_files(None, path_in("KORE_TOKEN_FILE")),
+        }
+    }
+}
+
+fn path_in(variable: &str) -> Option<PathBuf> {
+    std::env::var_os(variable).filter(|it| !it.is_empty()).map(PathBuf::from)
 }

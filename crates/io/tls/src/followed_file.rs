@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use crate::{Error, read};
 
 /// What a file held when it was last sound. A file that is being rewritten may be missing or empty.
+/// Only a regular file is read again: a pipe would be empty, or block.
 pub struct FollowedFile<T> {
     path: PathBuf,
     parse: fn(&[u8], &Path) -> Result<T, Error>,
@@ -25,7 +26,8 @@ impl<T: Clone> FollowedFile<T> {
 
     pub fn current(&self) -> T {
         let mut last = self.last.lock();
-        if let Ok(bytes) = read(&self.path)
+        if self.path.is_file()
+            && let Ok(bytes) = read(&self.path)
             && bytes != last.0
             && let Ok(value) = (self.parse)(&bytes, &self.path)
         {

@@ -1,10 +1,11 @@
 //! Which cluster a command talks to.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_client::{Client, Error};
+use kore_client::{Client, ClientBuilder, Error};
 use kore_model::NotAttempted;
 use kore_server::Awaited;
 use kore_tls::Connector;
@@ -23,7 +24,7 @@ pub struct Connection {
     #[arg(global = true, help_heading = "Global options")]
     servers: Vec<String>,
     /// How long to keep trying
-    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = kore_wire::json::duration::parse)]
     #[arg(global = true, help_heading = "Global options")]
     pub timeout: Duration,
     /// Use TLS, and trust the certificate authority in this file
@@ -38,6 +39,11 @@ pub struct Connection {
     /// Log in with the token in this file [default: KORE_TOKEN, or the file KORE_TOKEN_FILE]
     #[arg(long, value_name = "FILE", global = true, help_heading = "Global options")]
     token_file: Option<PathBuf>,
+    /// These have opened the two files. Each may be a pipe, which can be read only once.
+    #[arg(skip)]
+    connector: OnceLock<Connector>,
+    #[arg(skip)]
+    builder: OnceLock<ClientBuilder>,
 }
 
 impl Connection {
@@ -62,7 +68,13 @@ impl Connection {
 
     /// For the questions that a node answers before it serves.
     pub fn connector(&self) -> Connector {
-        self.ca.as_ref().and_then(|ca| Connector::trusting(ca).ok()).unwrap_or_default()
+        self.try_connector().unwrap_or_default()
+    }
+
+    fn try_connector(&self) -> Result<Connector, Failure> {
+        once(&self.connector, || {
+            Ok(self.ca.as_ref().map(Connector::trusting).transpose()?.unwrap_or_default())
+        })
     }
 
     /// Those of these nodes that run with an empty directory, and what each waits for.
@@ -92,9 +104,15 @@ impl Connection {
         }
     }
 
-    fn builder(&self) -> Result<kore_client::ClientBuilder, Failure> {
-        let builder = Client::builder().timeout(self.timeout).with_env()?;
-        Ok(builder.with_files(self.ca.clone(), self.token_file.clone())?)
+    fn builder(&self) -> Result<ClientBuilder, Failure> {
+        let builder = once(&self.builder, || {
+            let builder = Client::builder().tls(self.try_connector()?);
+            Ok(match self.token_file.clone() {
+                None => builder.with_token_of_env()?,
+                file => builder.with_files(None, file)?,
+            })
+        });
+        Ok(builder?.timeout(self.timeout))
     }
 
     pub async fn open_at(&self, servers: Vec<String>) -> Result<Client, Failure> {
@@ -131,6 +149,12 @@ impl Connection {
             }
         })
     }
+}
+
+/// Returns what `load` gave when it first succeeded.
+fn once<T: Clone>(cell: &OnceLock<T>, load: impl Fn() -> Result<T, Failure>) -> Result<T, Failure> {
+    let value = cell.get().cloned().map_or_else(load, Ok)?;
+    Ok(cell.get_or_init(|| value).clone())
 }
 
 fn waits(address: &str, awaited: Awaited) -> Failure {

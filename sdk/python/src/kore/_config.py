@@ -6,8 +6,9 @@ import os
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
-from ._credentials import FollowedFile, read_token, trust_file
+from ._credentials import FollowedFile, is_read_once, read_token, trust_file
 from ._errors import KoreError
 from ._values import Duration, Start
 
@@ -34,10 +35,17 @@ class Config:
     def __post_init__(self) -> None:
         if isinstance(self.servers, str) or not self.servers:
             raise ValueError("servers must be a list with at least one host:port")
+        # What a pipe held becomes a fixed setting, so that a copy of this one has it too.
         if self.token_file and not self.token:
-            object.__setattr__(self, "_token", FollowedFile(self.token_file, read_token))
+            if is_read_once(self.token_file):
+                object.__setattr__(self, "token", read_token(Path(self.token_file)))
+            else:
+                object.__setattr__(self, "_token", FollowedFile(self.token_file, read_token))
         if self.ca_file and self.tls is None:
-            object.__setattr__(self, "_authorities", FollowedFile(self.ca_file, trust_file))
+            if is_read_once(self.ca_file):
+                object.__setattr__(self, "tls", trust_file(self.ca_file))
+            else:
+                object.__setattr__(self, "_authorities", FollowedFile(self.ca_file, trust_file))
         if (self.token or self.token_file) and not (self.tls or self.ca_file):
             raise ValueError("a token is never sent without TLS, so set ca_file or KORE_CA")
 

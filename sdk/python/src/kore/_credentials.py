@@ -27,6 +27,11 @@ def read_token(path: Path) -> str:
     raise ValueError(f"{path} is empty")
 
 
+def is_read_once(path: str | os.PathLike[str]) -> bool:
+    """Whether it is a pipe or the like, which would be empty or block the second time."""
+    return os.path.exists(path) and not os.path.isfile(path)
+
+
 class FollowedFile(Generic[_T]):
     """What a file held when it was last sound. A file that is being rewritten may be missing or empty."""
 
@@ -39,6 +44,6 @@ class FollowedFile(Generic[_T]):
 
     def current(self) -> _T:
         with suppress(OSError, ValueError):
-            if (content := self._path.read_bytes()) != self._last[0]:
+            if self._path.is_file() and (content := self._path.read_bytes()) != self._last[0]:
                 self._last = content, self._load(self._path)
         return self._last[1]

@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use kore_client::Token;
 
 use crate::support::command::{command, finish};
-use crate::support::{Kore, until};
+use crate::support::{Kore, TABLE, soon, until};
 
 #[test]
 fn a_token_that_is_given_as_a_files_name_is_not_printed() {
@@ -89,4 +89,21 @@ async fn a_token_that_is_given_as_a_name_is_neither_printed_nor_audited() {
         until("the slip is audited", async || log().contains("kore_app_")).await;
         assert!(!log().contains(secret), "{file}");
     }
+}
+
+/// A named pipe keeps a secret off the disk, and blocks whoever opens it a second time.
+#[tokio::test]
+async fn the_command_reads_credentials_from_pipes() {
+    let kore = Kore::secured(1).await;
+    let mut list = tokio::process::Command::from(kore.command("table list"));
+    for (variable, file) in
+        [("KORE_CA", kore.nodes.ca_file()), ("KORE_TOKEN_FILE", kore.nodes.root_token_file())]
+    {
+        let pipe = kore.nodes.dir().join(variable);
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        list.env(variable, &pipe);
+        std::thread::spawn(move || std::fs::write(pipe, std::fs::read(file).unwrap()));
+    }
+    let listed = soon(list.kill_on_drop(true).output()).await.unwrap();
+    assert!(String::from_utf8_lossy(&listed.stdout).contains(TABLE), "{listed:?}");
 }

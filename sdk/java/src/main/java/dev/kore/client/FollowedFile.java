@@ -36,7 +36,10 @@ final class FollowedFile<T> implements Supplier<T> {
   @Override
   public synchronized T get() {
     try {
-      load();
+      // A pipe would be empty the second time, or block.
+      if (Files.isRegularFile(path)) {
+        load();
+      }
     } catch (IOException | IllegalArgumentException ignored) {
       // The last sound value stays.
     }
