@@ -98,16 +98,18 @@ impl Client {
         let (letters, later): (Vec<_>, Vec<_>) = polled?.into_iter().partition(is_due);
         let mut rest = &letters[..];
         while !rest.is_empty() {
-            // One more event of the largest size still leaves room for the offsets.
             let (mut batch, mut count, mut bytes, mut headers) = (Batch::new(), 0, 0, 0);
-            while bytes < limits::BATCH_BYTES / 2
-                && headers + limits::EVENT_HEADERS <= limits::BATCH_HEADERS
-                && let Some(letter) = rest.get(count)
-            {
+            while let Some(letter) = rest.get(count) {
                 match self.original(letter, target).await? {
                     Some(append) => {
                         bytes += append.event.size();
                         headers += append.event.headers.len();
+                        // Half a batch leaves room for the offsets, and so does any one event.
+                        let fits =
+                            bytes <= limits::BATCH_BYTES / 2 && headers <= limits::BATCH_HEADERS;
+                        if !fits && count > 0 {
+                            break;
+                        }
                         batch.events.push(append);
                     }
                     None => {

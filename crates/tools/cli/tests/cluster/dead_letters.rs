@@ -154,6 +154,33 @@ async fn failing_events_become_dead_letters_and_are_replayed_once() {
 }
 
 #[tokio::test]
+async fn a_replay_sends_a_large_letter_apart_from_those_before_it() {
+    let kore = Kore::with_dead_letters(1).await;
+    let sizes = [300_000, limits::EVENT_BYTES, 10];
+    for (offset, bytes) in (0..).map(Offset).zip(sizes) {
+        let letter = DeadLetter {
+            stream: STREAM.into(),
+            partition: StreamPartition(0),
+            offset,
+            group: "ledger".into(),
+            attempts: 1,
+            error: "it is junk".into(),
+            event: Some(Event::new("", vec![0; bytes])),
+        };
+        let mut batch = Batch::new().append(DEAD, letter.encode());
+        // A page has only one large letter, but a poll has a page of each partition.
+        batch.events[0].partition = Some(StreamPartition(offset.0 as u32));
+        kore.client.commit(batch).await.unwrap();
+    }
+    // Whether the letters share a poll depends on timing, so it takes several replays.
+    for round in 1..=10 {
+        let group = format!("replay-{round}").into();
+        let replayed = kore.client.replay_dead_letters(group, DEAD.into(), STREAM.into()).await;
+        assert_eq!((replayed, kore.end(0).await), (Ok(3), Offset(3 * round)));
+    }
+}
+
+#[tokio::test]
 async fn a_replay_that_is_killed_again_and_again_replays_each_letter_once() {
     const REPLAY: &str = "stream replay payments.dead --to payments";
     let mut kore = Kore::with_dead_letters(3).await;
