@@ -1,9 +1,10 @@
 //! The coordinator of all the consumer groups on the Raft groups that one node leads.
 //!
 //! A Raft group's consumer groups are loaded when they are first needed, so a cluster with none
-//! does no work.
+//! does no work. No member has been heard from until then, so its session counts from the term's start.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kore_model::group::{GroupError, GroupRequest};
 use kore_model::{Name, NotAttempted, RaftGroupId, Term};
@@ -33,6 +34,8 @@ pub struct GroupCoordinator {
 #[derive(Debug, Default)]
 struct LoadedRaftGroups {
     loaded: BTreeMap<RaftGroupId, RaftGroupCoordinator>,
+    /// The term in which each was last unloaded, and how far into that.
+    unloaded: BTreeMap<RaftGroupId, (Term, Duration)>,
     last_incarnation: u64,
     /// The limit on the memory of all the groups together.
     bytes_max: Option<usize>,
@@ -90,7 +93,7 @@ impl GroupCoordinator {
                 if let Some(Err(unloaded)) =
                     coordinator.map(|it| it.on_batch_done(purpose, response, cx))
                 {
-                    partitions.unload(raft_group, unloaded, cx);
+                    partitions.unload(view, raft_group, unloaded, cx);
                 }
             }
             Input::CaughtUp(group) => {
@@ -133,7 +136,10 @@ impl LoadedRaftGroups {
                 Operation::Request(group, ..) => cx.map.catalog.partition_of_group(group),
                 Operation::List => raft_group.first_partition(),
             };
-            RaftGroupCoordinator::load(raft_group, home, term, self.last_incarnation, cx)
+            let unloaded = self.unloaded.get(&raft_group).filter(|it| it.0 == term);
+            let silence = (view.time_led)(raft_group)
+                .saturating_sub(unloaded.map_or(Duration::ZERO, |it| it.1));
+            RaftGroupCoordinator::load(raft_group, home, term, self.last_incarnation, silence, cx)
         });
         if let Operation::Request(group, request, user) = &operation
             && let Err(refusal) = self.admit(view, raft_group, group, request, user.as_ref(), cx)
@@ -214,12 +220,20 @@ impl LoadedRaftGroups {
         let led = (view.term_led)(raft_group);
         if self.loaded.get(&raft_group).is_some_and(|coordinator| Ok(coordinator.term) != led) {
             let reason = led.clone().err().unwrap_or(NotAttempted::unavailable(raft_group));
-            self.unload(raft_group, Unloaded(reason), cx);
+            self.unload(view, raft_group, Unloaded(reason), cx);
         }
         led
     }
 
-    fn unload(&mut self, raft_group: RaftGroupId, reason: Unloaded, cx: &mut CoordinatorContext) {
-        self.loaded.remove(&raft_group).expect("it is loaded").unload(reason, cx.effects);
+    fn unload(
+        &mut self,
+        view: &CoordinatorView,
+        raft_group: RaftGroupId,
+        reason: Unloaded,
+        cx: &mut CoordinatorContext,
+    ) {
+        let coordinator = self.loaded.remove(&raft_group).expect("it is loaded");
+        self.unloaded.insert(raft_group, (coordinator.term, (view.time_led)(raft_group)));
+        coordinator.unload(reason, cx.effects);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::mem::take;
+use std::time::Duration;
 
 use kore_model::group::{
     GroupDescription, GroupError, GroupHeartbeat, GroupRequest, GroupResponse, GroupState,
@@ -187,6 +188,15 @@ impl Members {
         cx.changes.resets.extend(streams.stream_partitions());
         cx.mark_changed();
         *self = Self::default();
+    }
+
+    /// Sets for how long each member has sent no heartbeat.
+    pub fn set_silence(&mut self, silence: Duration) {
+        match self {
+            Self::Native(native) => native.set_silence(silence),
+            Self::Classic(classic) => classic.set_silence(silence),
+            Self::Incremental(incremental) => incremental.set_silence(silence),
+        }
     }
 
     pub fn tick(&mut self, cx: &mut GroupContext) {

@@ -24,6 +24,8 @@ pub struct CoordinatorView<'a> {
     /// The term in which this node leads the Raft group, or else an error that names the leader. A
     /// stale answer is safe.
     pub term_led: &'a dyn Fn(RaftGroupId) -> Result<Term, NotAttempted>,
+    /// For how long the node has led it in that term. Too short an answer is safe.
+    pub time_led: &'a dyn Fn(RaftGroupId) -> Duration,
     /// `None` if committed offsets never expire, or the node does not yet know the time.
     pub expiry: Option<OffsetExpiry>,
     pub grow: GrowRows<'a>,

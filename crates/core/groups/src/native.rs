@@ -167,6 +167,11 @@ impl NativeMembers {
         (self.len() < before).then_some(()).ok_or(GroupError::UnknownMember)
     }
 
+    pub fn set_silence(&mut self, silence: Duration) {
+        let members = self.by_stream.values_mut().flat_map(|it| it.members.values_mut());
+        members.for_each(|it| it.silence = silence);
+    }
+
     pub fn tick(&mut self, cx: &mut GroupContext) {
         for member in
             self.by_stream.values_mut().flat_map(|subscribers| subscribers.members.values_mut())

@@ -14,6 +14,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::group::{GroupError, GroupRequest, GroupResponse, GroupResult};
@@ -41,6 +42,8 @@ pub struct RaftGroupCoordinator {
     raft_group: RaftGroupId,
     /// The version of the epoch row that it wrote, or `None` while it is loading.
     epoch: Option<Version>,
+    /// For how long no request had come to this leader, when it began to load.
+    silence: Duration,
     /// The operations that arrived while it was loading.
     waiting: Vec<(GroupCaller, Operation)>,
     /// What they could add, by their users.
@@ -93,6 +96,7 @@ impl RaftGroupCoordinator {
         home: PartitionId,
         term: Term,
         incarnation: u64,
+        silence: Duration,
         cx: &mut CoordinatorContext,
     ) -> Self {
         let coordinator = Self {
@@ -100,6 +104,7 @@ impl RaftGroupCoordinator {
             incarnation,
             raft_group,
             epoch: None,
+            silence,
             waiting: Vec::new(),
             waiting_bytes: BTreeMap::new(),
             stores: BTreeMap::new(),
@@ -375,6 +380,12 @@ impl RaftGroupCoordinator {
         let rows = (0..).zip(receipt.reads);
         self.stores
             .extend(rows.filter_map(|(slot, row)| Some(GroupStore::load(slot, &row?.value))));
+        for group in Vec::from_iter(self.stores.keys().cloned()) {
+            let store =
+                self.stores.get_mut(&group).expect("only draining its own store removes it");
+            store.begin_sessions(self.silence, cx.map, cx.rng);
+            self.drain_store(&group, cx);
+        }
         for (caller, operation) in take(&mut self.waiting) {
             self.serve(caller, operation, cx);
         }

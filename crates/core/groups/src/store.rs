@@ -144,7 +144,7 @@ impl GroupStore {
         }
     }
 
-    /// Loads a group from its row. Every member's session starts afresh.
+    /// Loads a group from its row.
     pub fn load(slot: u32, row: &[u8]) -> (Name, Self) {
         let group = Group::decode(row);
         let (name, owners, streams) =
@@ -154,6 +154,15 @@ impl GroupStore {
             name.clone(),
             Self { group, bytes, exists: true, owners, fencing, streams, ..Self::new(slot, name) },
         )
+    }
+
+    /// Counts the silence before the load against every session, and removes the members whose
+    /// sessions that has ended.
+    pub fn begin_sessions(&mut self, silence: Duration, map: &ClusterMap, rng: &mut ChaCha8Rng) {
+        if silence > TICK && !self.group.members.is_empty() {
+            self.group.members.set_silence(silence - TICK);
+            self.tick(map, rng);
+        }
     }
 
     pub fn key(slot: u32) -> Key {

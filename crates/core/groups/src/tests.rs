@@ -73,6 +73,7 @@ impl Rig {
         let view = CoordinatorView {
             map: &self.map,
             term_led: &|_| Ok(Term(1)),
+            time_led: &|_| Default::default(),
             expiry: None,
             grow: &|_, _| room.clone(),
         };

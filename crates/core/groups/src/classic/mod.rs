@@ -170,6 +170,10 @@ impl ClassicMembers {
         Ok(())
     }
 
+    pub fn set_silence(&mut self, silence: Duration) {
+        self.members.values_mut().for_each(|it| it.silence = silence);
+    }
+
     pub fn tick(&mut self, cx: &mut GroupContext) {
         self.waited += TICK;
         self.initial_delay = self.initial_delay.saturating_sub(TICK);

@@ -161,6 +161,10 @@ impl IncrementalMembers {
         }
     }
 
+    pub fn set_silence(&mut self, silence: Duration) {
+        self.members.values_mut().for_each(|it| it.silence = silence);
+    }
+
     pub fn tick(&mut self, cx: &mut GroupContext) {
         for member in self.members.values_mut() {
             member.silence += TICK;

@@ -229,7 +229,8 @@ impl GroupService {
         let expiry = age.map(|now| OffsetExpiry { now, retention: self.offsets_retention });
         let term_led = &|group: RaftGroupId| self.node.term_led(group.first_partition());
         let grow = &|group: &Name, bytes| self.grow(Rows::OfGroup, group, bytes);
-        let view = CoordinatorView { map: &map, term_led, expiry, grow };
+        let time_led = &|group: RaftGroupId| self.node.view.age_of_leadership(group.into());
+        let view = CoordinatorView { map: &map, term_led, time_led, expiry, grow };
         state.coordinator.step(&view, input, &mut effects);
         let this = || self.this.upgrade().expect("it is in use");
         for effect in effects {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use kore_control::{ClusterMap, GroupId};
@@ -31,7 +32,8 @@ pub struct LocalView {
     site_lease_ends: RwLock<Instant>,
     short_of_memory: RwLock<BTreeSet<NodeId>>,
     pub addresses: AddressBook,
-    leaders: RwLock<BTreeMap<GroupId, Leadership>>,
+    /// Each has the instant at which this node learned of it.
+    leaders: RwLock<BTreeMap<GroupId, (Leadership, Instant)>>,
     /// The latest elections, oldest first. `elections` counts all that there have been.
     leader_updates: RwLock<VecDeque<Leadership>>,
     elections: ElectionCount,
@@ -194,19 +196,24 @@ impl LocalView {
     }
 
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
-        self.leaders.read().get(&group)?.leader
+        self.leaders.read().get(&group)?.0.leader
     }
 
     pub fn leadership(&self, group: GroupId) -> Option<Leadership> {
-        self.leaders.read().get(&group).copied()
+        self.leaders.read().get(&group).map(|it| it.0)
+    }
+
+    /// For how long this node has known the group's present leader and term.
+    pub fn age_of_leadership(&self, group: GroupId) -> Duration {
+        self.leaders.read().get(&group).map_or(Duration::ZERO, |it| clock::instant() - it.1)
     }
 
     pub fn leaders(&self) -> Vec<Leadership> {
-        self.leaders.read().values().copied().collect()
+        self.leaders.read().values().map(|it| it.0).collect()
     }
 
     pub fn set_leader(&self, leadership: Leadership) {
-        self.leaders.write().insert(leadership.group, leadership);
+        self.leaders.write().insert(leadership.group, (leadership, clock::instant()));
         self.changes.fetch_add(1, Release);
         if leadership.leader.is_some() {
             self.add_leader_update(leadership);

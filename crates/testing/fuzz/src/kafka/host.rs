@@ -150,6 +150,7 @@ impl BrokerBackend for RigHost {
                 &CoordinatorView {
                     map: &map,
                     term_led: &|_| Ok(Term(1)),
+                    time_led: &|_| Default::default(),
                     expiry: None,
                     grow: &|_, _| Ok(()),
                 },

@@ -80,6 +80,7 @@ impl World {
             &CoordinatorView {
                 map: &process.map,
                 term_led: &term_led,
+                time_led: &|_| Default::default(),
                 expiry: None,
                 grow: &|_, _| Ok(()),
             },
