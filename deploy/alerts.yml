@@ -66,15 +66,15 @@ groups:
           summary: "Group {{ $labels.group }} is retrying an event in {{ $value }} partitions of {{ $labels.stream }}."
           runbook: docs/runbooks.md#koregroupretrying
 
-      # `resets` counts the times that the lag fell.
+      # `resets` counts the times that the longest stall ended.
       - alert: KoreGroupStalled
         expr: >
           max by (job, group, stream)
-          (min_over_time(kore_group_lag_events[5m]) > 0 and resets(kore_group_lag_events[5m]) == 0)
+          (min_over_time(kore_group_stalled_seconds[5m]) > 0 and resets(kore_group_stalled_seconds[5m]) == 0)
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Group {{ $labels.group }} is behind {{ $labels.stream }}, and its lag does not fall."
+          summary: "Group {{ $labels.group }} is stuck in a partition of {{ $labels.stream }}."
           runbook: docs/runbooks.md#koregroupstalled
 
       - alert: KoreStreamFull

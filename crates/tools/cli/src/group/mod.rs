@@ -39,7 +39,8 @@ Examples:
 Examples:
   kore group reset ledger payments --to-oldest
   kore group reset ledger payments --to-time 2027-01-31T09:00:00Z --dry-run
-  kore group reset ledger payments --partition 3 --to-offset 1200")]
+  kore group reset ledger payments --partition 3 --to-offset 1200
+  kore group reset ledger payments --partition 3 --skip 1200")]
     Reset(Reset),
     /// Delete a group and its committed offsets, while it has no members
     #[command(after_help = "Example:\n  kore group delete ledger")]

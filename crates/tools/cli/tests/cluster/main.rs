@@ -82,6 +82,7 @@ mod restarts;
 mod scans;
 mod security;
 mod stale_replicas;
+mod stalled_groups;
 mod standby;
 mod standby_damage;
 mod standby_edges;

@@ -317,6 +317,13 @@ fn groups(out: &mut Exposition, lags: &[GroupLag]) {
     for lag in lags {
         out.labelled(&[("group", &lag.group), ("stream", &lag.stream)], lag.events);
     }
+    out.gauge(
+        "kore_group_stalled_seconds",
+        "The longest that a partition has lagged at one offset.",
+    );
+    for lag in lags {
+        out.labelled(&[("group", &lag.group), ("stream", &lag.stream)], lag.stalled.as_secs());
+    }
     out.gauge("kore_group_members", "A consumer group's members.");
     for lag in lags.chunk_by(|a, b| a.group == b.group).map(|lags| &lags[0]) {
         out.labelled(&[("group", &lag.group)], lag.members);

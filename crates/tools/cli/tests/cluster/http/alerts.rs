@@ -37,7 +37,8 @@ impl Prometheus {
             for wait in ["30s", "1m", "2m", "5m"] {
                 rules = rules.replace(&format!("for: {wait}"), "for: 1s");
             }
-            rules = rules.replace("[1m]", "[7s]").replace("events[5m]", "events[7s]");
+            rules =
+                rules.replace("[1m]", "[7s]").replace("stalled_seconds[5m]", "stalled_seconds[7s]");
         }
         let tool = Tool::start(|dir, port| {
             std::fs::write(dir.join("prometheus.yml"), config).unwrap();

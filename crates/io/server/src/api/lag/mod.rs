@@ -3,8 +3,11 @@
 //! Lag is measured only on demand. Groups share one read of each stream partition's end offset, and
 //! the result is cached for long enough to keep those reads rare.
 
+mod stalls;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +19,7 @@ use kore_wire::{CallOptions, Fetch, Start};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use self::stalls::{PartitionLag, Stalls};
 use super::Api;
 use crate::security::Principal;
 use crate::shared::inbox::RequestCost;
@@ -41,6 +45,8 @@ pub struct GroupLag {
     pub partitions_unanswered: u32,
     /// The partitions that wait for an event which a member is retrying.
     pub partitions_retrying: u32,
+    /// The longest that any one partition has been seen to lag at its present offset.
+    pub stalled: Duration,
 }
 
 /// The last measurement.
@@ -53,6 +59,7 @@ struct Measurement {
     lags: Arc<[GroupLag]>,
     /// The last group that had its turn.
     last_group: Name,
+    stalls: Stalls,
 }
 
 /// Where a group goes on in each partition of each of its streams. A partition that does not count has none.
@@ -65,14 +72,17 @@ impl Api {
     pub(super) async fn group_lags(&self) -> Arc<[GroupLag]> {
         let mut last = self.lags.0.lock().await;
         if last.expiry.is_none_or(|it| it <= Instant::now()) {
-            *last = self.measure_lags(&last).await;
+            *last = self.measure_lags(&mut last).await;
         }
         last.lags.clone()
     }
 
     /// Measures as many groups as there is time for. The others keep their figures, and go first next time.
-    async fn measure_lags(&self, last: &Measurement) -> Measurement {
+    async fn measure_lags(&self, last: &mut Measurement) -> Measurement {
         let listed = timeout(STEP_TIMEOUT, self.groups.list_by_partition()).await;
+        if let Ok(listed) = &listed {
+            last.stalls.keep_only(listed.iter().flat_map(|(_, it)| it).map(|it| &it.group));
+        }
         let mut groups = Vec::from_iter(listed.into_iter().flatten().flat_map(|(_, it)| it));
         groups.sort_by_key(|it| (it.group <= last.last_group, it.group.clone()));
         let (deadline, mut begun) = (Instant::now() + STEP_TIMEOUT, 0);
@@ -100,16 +110,19 @@ impl Api {
             Vec::from_iter(last.lags.iter().filter(|it| waiting.contains(&it.group)).cloned());
         for (GroupSummary { group, members, .. }, streams, retrying) in committed {
             for (stream, offsets) in streams {
-                let (mut events, mut partitions_unanswered) = (0, 0);
-                for (partition, start) in counted(&stream, &offsets) {
-                    match (bounds.get(&partition), start) {
+                let lag_of = |(of, position): (StreamPartitionRef, Start)| {
+                    let events = match (bounds.get(&of), position) {
                         (Some(&Range { end, .. }), Start::Offset(start))
-                        | (Some(&Range { start, end }), _) => {
-                            events += end.0.saturating_sub(start.0)
-                        }
-                        (None, _) => partitions_unanswered += 1,
-                    }
-                }
+                        | (Some(&Range { start, end }), _) => Some(end.0.saturating_sub(start.0)),
+                        (None, _) => None,
+                    };
+                    PartitionLag { partition: of.partition, position, events }
+                };
+                let each = Vec::from_iter(counted(&stream, &offsets).map(lag_of));
+                let events = each.iter().filter_map(|it| it.events).sum();
+                let partitions_unanswered =
+                    each.iter().filter(|it| it.events.is_none()).count() as u32;
+                let stalled = last.stalls.note(&group, &stream, &each, Instant::now());
                 let group = group.clone();
                 let partitions_retrying = retrying.get(&stream).copied().unwrap_or(0);
                 lags.push(GroupLag {
@@ -119,11 +132,13 @@ impl Api {
                     events,
                     partitions_unanswered,
                     partitions_retrying,
+                    stalled,
                 });
             }
         }
         let last_group = groups[..begun].last().map_or(&last.last_group, |it| &it.group).clone();
-        Measurement { expiry: Some(Instant::now() + cache_time), lags: lags.into(), last_group }
+        let (expiry, stalls) = (Some(Instant::now() + cache_time), take(&mut last.stalls));
+        Measurement { expiry, lags: lags.into(), last_group, stalls }
     }
 
     /// Returns the group's committed offsets. An assigned or unread partition that has none counts from
