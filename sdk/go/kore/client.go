@@ -27,7 +27,7 @@ type Client struct {
 
 // Connect gets the cluster's map from any one of the servers. It fails once all of them have failed.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	config.Timeout = min(cmp.Or(config.Timeout, defaultTimeout), forEver)
 	if len(config.Servers) == 0 {
 		config.Servers = []string{defaultServer}
 	}

@@ -312,7 +312,11 @@ func (c *Consumer) deliver() []Record {
 	records := c.buffered[:count:count]
 	c.buffered = c.buffered[count:]
 	for i := range records {
-		if partition := records[i].Partition; i+1 == count || records[i+1].Partition != partition {
+		partition := records[i].Partition
+		if i == 0 || records[i-1].Partition != partition {
+			c.owned.beginDelivery(partition, records[i].Offset)
+		}
+		if i+1 == count || records[i+1].Partition != partition {
 			c.owned.deliver(partition, records[i].Offset+1)
 		}
 	}
@@ -325,6 +329,7 @@ func (c *Consumer) deliver() []Record {
 // passRemoved moves on to the ends of the pages, all of whose records have been delivered.
 func (c *Consumer) passRemoved() {
 	for partition, end := range c.ends {
+		c.owned.beginDelivery(partition, end)
 		c.owned.deliver(partition, end)
 	}
 	clear(c.ends)

@@ -14,6 +14,8 @@ var (
 	EncodeDestination = encodeDestination
 	AppendLogin       = appendLogin
 	AppendRecords     = appendRecords
+	IsFatal           = isFatal
+	IsOvertaken       = isOvertaken
 )
 
 const PipelineOpening = pipelineOpening

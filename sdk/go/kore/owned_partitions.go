@@ -29,6 +29,11 @@ type ownedPartition struct {
 	committed     uint64
 	next          Start
 	isPaused      bool
+	// hasOffset is set if the group is known to have a committed offset.
+	hasOffset bool
+	// first is the oldest event, or its offset once reading has begun there. Without a committed offset,
+	// a rewind goes here.
+	first Start
 	// sought is a seek since a commit failed. The rewind goes here, and not to the committed offset.
 	sought *uint64
 }
@@ -46,7 +51,7 @@ func (o *ownedPartitions) assign(generations map[uint32]uint32) {
 	})
 	for partition, generation := range generations {
 		if o.partitions[partition] == nil {
-			o.partitions[partition] = &ownedPartition{generation: generation}
+			o.partitions[partition] = &ownedPartition{generation: generation, first: Oldest()}
 		}
 	}
 }
@@ -77,7 +82,7 @@ func (o *ownedPartitions) initialize(committed map[uint32]uint64) {
 	for partition, owned := range o.partitions {
 		if !owned.isInitialized {
 			offset, hasOffset := committed[partition]
-			owned.isInitialized, owned.committed, owned.next = true, offset, Oldest()
+			owned.isInitialized, owned.hasOffset, owned.committed, owned.next = true, hasOffset, offset, owned.first
 			if hasOffset {
 				owned.next = AtOffset(offset)
 			}
@@ -98,6 +103,25 @@ func (o *ownedPartitions) positions() map[uint32]Start {
 		}
 	}
 	return positions
+}
+
+// beginDelivery records that the application is about to be given the partition's events from the offset on.
+func (o *ownedPartitions) beginDelivery(partition uint32, offset uint64) {
+	if owned := o.partitions[partition]; owned.next == Oldest() {
+		owned.next, owned.first = AtOffset(offset), AtOffset(offset)
+	}
+}
+
+// starts returns the commits that fix where the group starts, in the partitions that were read without
+// a committed offset.
+func (o *ownedPartitions) starts() (commits []partitionCommit) {
+	for partition, commit := range o.uncommitted {
+		if owned := o.partitions[partition]; owned != nil && !owned.hasOffset && owned.first != Oldest() {
+			commit.offset = owned.first.value
+			commits = append(commits, commit)
+		}
+	}
+	return commits
 }
 
 // deliver records that the application has been given the partition's events before the offset.
@@ -154,7 +178,7 @@ func (o *ownedPartitions) awaits(partition uint32, offset uint64) bool {
 	return owned != nil && owned.committed <= offset
 }
 
-// markPartlyCommitted records that a batch has committed with the result of commitsFor.
+// markPartlyCommitted records that a batch has committed with the result of commitsFor or starts.
 func (o *ownedPartitions) markPartlyCommitted(commits []partitionCommit) {
 	for _, commit := range commits {
 		if rest := o.uncommitted[commit.partition]; rest.offset > commit.offset {
@@ -164,7 +188,7 @@ func (o *ownedPartitions) markPartlyCommitted(commits []partitionCommit) {
 			delete(o.uncommitted, commit.partition)
 		}
 		if owned := o.partitions[commit.partition]; owned != nil && owned.generation == commit.generation {
-			owned.committed = commit.offset
+			owned.committed, owned.hasOffset = commit.offset, true
 		}
 	}
 }

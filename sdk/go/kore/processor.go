@@ -133,8 +133,8 @@ func (c *Client) keepDeadLetters(ctx context.Context, name string) error {
 	if refusal == nil || isTransient(refusal) {
 		return refusal
 	}
-	// Another member may have been first.
-	if stream, err = c.stream(ctx, name); stream.GetRetention().GetAgeMs() != millis(defaultRetention) {
+	// Another member may have been first, which no cached map is sure to show.
+	if stream, _, err = c.streamWith(ctx, name, everyPartition); stream.GetRetention().GetAgeMs() != millis(defaultRetention) {
 		return err
 	}
 	return invalid(Malformed, "dead letters would expire after 7 days: run `kore stream alter %s --retention forever`, "+
@@ -170,6 +170,12 @@ func (p *processor) poll(ctx context.Context) ([]Record, error) {
 // process commits the events of one poll, in as many batches as it takes. After an error, some may be
 // left uncommitted.
 func (p *processor) process(ctx context.Context, records []Record) error {
+	// Without a committed offset, the next owner would not notice if retention took these events.
+	if starts := p.consumer.owned.starts(); len(starts) > 0 {
+		if err := p.commit(ctx, starts, nil); err != nil {
+			return err
+		}
+	}
 	// An event that has failed before is the first of its partition, and is tried first, by itself.
 	var runs [][]Record
 	var rest []Record
@@ -212,16 +218,16 @@ func (p *processor) process(ctx context.Context, records []Record) error {
 func (p *processor) attempt(ctx context.Context, records []Record) (failure, err error) {
 	// The handler gets a copy, so that its changes reach no offset, retry or dead letter.
 	batch, failure := p.handler(ctx, cloneRecords(records))
-	switch {
+	switch isDeclared := errors.Is(failure, ErrDeadLetter); {
 	case failure == nil:
-	case ctx.Err() != nil || isFatal(failure):
+	case ctx.Err() != nil || !isDeclared && isFatal(failure):
 		return nil, failure
-	case len(records) > 1 || !errors.Is(failure, ErrDeadLetter):
+	case len(records) > 1 || !isDeclared:
 		return failure, nil
 	default:
 		batch = NewBatch().Append(p.policy.DeadLetters, deadLetter(&p.consumer.config, records[0], failure))
 	}
-	switch err = p.commit(ctx, records, batch); {
+	switch err = p.commit(ctx, p.consumer.owned.commitsFor(records), batch); {
 	case err == nil && failure != nil:
 		p.warn("kore: the handler gave up on an event", records[0], failure)
 	case ctx.Err() != nil || isOvertaken(err) || isFatal(err):
@@ -231,12 +237,11 @@ func (p *processor) attempt(ctx context.Context, records []Record) (failure, err
 	return err, nil
 }
 
-func (p *processor) commit(ctx context.Context, records []Record, batch *Batch) error {
+func (p *processor) commit(ctx context.Context, commits []partitionCommit, batch *Batch) error {
 	c, whole := p.consumer, *cmp.Or(batch, &Batch{})
 	if !whole.id.IsZero() {
 		return errBatchHasID
 	}
-	commits := c.owned.commitsFor(records)
 	whole.offsets = c.config.offsetCommit(c.member, commits, true)
 	_, err := c.client.Commit(ctx, &whole)
 	if err == nil {

@@ -50,6 +50,10 @@ type vectors struct {
 		Frame     hexBytes
 		Ok, Error json.RawMessage
 	}
+	Verdicts []struct {
+		Frame           hexBytes
+		Reason, Verdict string
+	}
 	Pages []struct {
 		Name    string
 		Batches hexBytes
@@ -110,6 +114,15 @@ func TestResponses(t *testing.T) {
 			hasFields(t, contract.ErrorObject(err), it.Error)
 		} else {
 			hasFields(t, ok, it.Ok)
+		}
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	for _, it := range load(t).Verdicts {
+		_, err := kore.Outcome(it.Frame[4:])
+		if err == nil || kore.IsFatal(err) != (it.Verdict == "stop") || kore.IsOvertaken(err) != (it.Verdict == "rewind") {
+			t.Errorf("the verdict on %s is not to %s: %v", it.Reason, it.Verdict, err)
 		}
 	}
 }

@@ -5,9 +5,10 @@ import os
 import sys
 import threading
 from asyncio import CancelledError
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 from contract import Json, batch_from, error_json, id_from, key_from, receipt_json, record_json, row_json, text
 from modes import Mode, Tasks, Threads, result
@@ -37,8 +38,8 @@ class Driver:
         client, readers = self.client, self.readers
         match it["op"]:
             case "connect":
-                config = kore.Config.from_env(timeout=50) if "KORE_DRIVER_UNHURRIED" in os.environ else None
-                self.client = await result(self.mode.client.connect(config))
+                settings = kore.Config.from_env(timeout=float(os.environ.get("KORE_DRIVER_TIMEOUT", "5")))
+                self.client = await result(self.mode.client.connect(settings))
             case "get":
                 return {"row": row_json(await result(client.get(key_from(it["key"]))))}
             case "end_offset":
@@ -140,6 +141,14 @@ class Driver:
 
     async def process(self, it: Json) -> None:
         async def handler(records: list[kore.Record]) -> kore.Batch:
+            try:
+                return await effects(records)
+            finally:
+                for record in records:
+                    record.key = record.value = b"overwritten"
+                    cast(list[object], record.headers).clear()
+
+        async def effects(records: list[kore.Record]) -> kore.Batch:
             batch = kore.Batch()
             if records[0].last_error and records[0].attempt == it["gives_up_at"]:
                 raise kore.DeadLetter(f"after {records[0].last_error}")
@@ -151,6 +160,15 @@ class Driver:
             for record in records:
                 if record.value == b"crash":
                     sys.exit(1)
+                if record.value == b"cancelled" and record.attempt == 1:
+                    cancelled: Future[None] = Future()
+                    cancelled.cancel()
+                    await self.mode.wait(cancelled)
+                if record.value == b"hopeless":
+                    try:
+                        await result(self.client.get(kore.Key(it["table"] + ".missing", "key")))
+                    except kore.KoreError as error:
+                        raise kore.DeadLetter("its table is missing") from error
                 if record.value in (b"slow", b"wrapped", b"impatient", b"scanning"):
                     with suppress(kore.KoreError):
                         await result(self.client.commit(kore.Batch().add(kore.Key(it["table"], "calls"), 1)))

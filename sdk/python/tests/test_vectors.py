@@ -9,6 +9,7 @@ import kore
 from kore._cluster_map import ClusterMap, murmur2, partition_of
 from kore._codec import batch_call, call_frame, receipt_of, refusal_of, unknown_reason
 from kore._connection import PIPELINE_OPENING, Connection, destination, login
+from kore._processor import _is_fatal, _is_overtaken
 from kore._records import decode_page
 from kore._subscriptions import tail_opening
 from kore.v1.call_pb2 import CallResponse
@@ -54,18 +55,31 @@ def test_batches(it: Json) -> None:
     assert ClusterMap(response_in(VECTORS["description"]["frame"]).description.map).home(call.batch) == it["home"]
 
 
+def outcome_in(frame: str) -> kore.Receipt:
+    response = response_in(frame)
+    if response.HasField("not_attempted"):
+        raise refusal_of(response.not_attempted)
+    if response.HasField("unknown"):
+        raise kore.UnknownOutcomeError(unknown_reason(response.unknown))
+    return receipt_of(response, None, None)
+
+
 @pytest.mark.parametrize("it", VECTORS["responses"])
 def test_responses(it: Json) -> None:
-    response = response_in(it["frame"])
     try:
-        if response.HasField("not_attempted"):
-            raise refusal_of(response.not_attempted)
-        if response.HasField("unknown"):
-            raise kore.UnknownOutcomeError(unknown_reason(response.unknown))
-        expected, got = "ok", receipt_json(receipt_of(response, None, None))
+        expected, got = "ok", receipt_json(outcome_in(it["frame"]))
     except kore.KoreError as error:
         expected, got = "error", error_json(error)
     assert it[expected].items() <= got.items()
+
+
+@pytest.mark.parametrize("it", VECTORS["verdicts"], ids=lambda it: it["reason"])
+def test_verdicts(it: Json) -> None:
+    with pytest.raises(kore.KoreError) as raised:
+        outcome_in(it["frame"])
+    assert ("stop" if _is_fatal(raised.value) else "rewind" if _is_overtaken(raised.value) else "retry") == it[
+        "verdict"
+    ]
 
 
 @pytest.mark.parametrize("it", VECTORS["pages"], ids=lambda it: it["name"])

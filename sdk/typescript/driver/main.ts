@@ -114,7 +114,7 @@ function memberFrom(it: Json): GroupConfig {
 function runProcessor(client: Client, it: Json): Promise<void> {
   const stop = new AbortController();
   const count = (name: string) => client.commit(new Batch().add(new Key(it.table, name), 1));
-  const handler: Handler = async (records, signal) => {
+  const effects: Handler = async (records, signal) => {
     if (it.stops) stop.abort();
     signal.throwIfAborted();
     const [first] = records;
@@ -132,6 +132,11 @@ function runProcessor(client: Client, it: Json): Promise<void> {
             throw new Error("a crash");
           }),
         );
+      if (value === "cancelled" && first?.attempt === 1) AbortSignal.abort().throwIfAborted();
+      if (value === "hopeless")
+        await client.get(new Key(`${it.table}.missing`, "key")).catch((cause) => {
+          throw new DeadLetter("its table is missing", { cause });
+        });
       if (value === "slow") {
         await count("calls").catch(() => {});
         await sleep(2000);
@@ -162,6 +167,14 @@ function runProcessor(client: Client, it: Json): Promise<void> {
     }
     return batch;
   };
+  const handler: Handler = async (records, signal) => {
+    try {
+      return await effects(records, signal);
+    } finally {
+      const fields = records.flatMap((record) => [record.key, record.value, ...record.headers.map(([, it]) => it)]);
+      for (const bytes of fields) bytes?.fill(0);
+    }
+  };
   const options = { ...memberFrom(it), instance: "only", deadLetters: it.dead_letters, backoffMaxMs: 200 };
   return client.process({ ...options, signal: stop.signal }, handler);
 }
@@ -175,8 +188,8 @@ async function respond(tag: number, result: Promise<Json>): Promise<void> {
 }
 
 const connecting = Client.connect({
+  timeoutMs: Math.min(1000 * Number(process.env.KORE_DRIVER_TIMEOUT ?? 5), 2 ** 31 - 1),
   onWarning: (message, cause) => console.warn(`${message}: ${cause}`),
-  ...(process.env.KORE_DRIVER_UNHURRIED ? { timeoutMs: 50_000 } : {}),
 });
 await respond(
   0,

@@ -270,8 +270,8 @@ export class Client {
     const retention = { ...info.retention, ageMs: toMillis(FOR_EVER_MS) };
     await this.#alter({ alterStream: { name, retention, ifRevision: info.revision } }).catch(async (error) => {
       if (isOutage(error)) throw error;
-      // Another member may have been first.
-      if (!expires((await this.#requests.stream(name)).info)) return;
+      // Another member may have been first, which no cached map is sure to show.
+      if (!expires((await this.#requests.latestMap()).stream(name))) return;
       const remedy = `run \`kore stream alter ${name} --retention forever\`, which this client could not do`;
       throw new NotAttemptedError("malformed", `dead letters would expire after 7 days: ${remedy}: ${error}`);
     });

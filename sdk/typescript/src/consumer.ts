@@ -267,6 +267,7 @@ export class Consumer {
     const records = this.#buffered.slice(0, this.config.maxPollRecords ?? 1000);
     return offer(records, () => {
       this.#buffered.splice(0, records.length);
+      for (const { partition, offset } of records) this.owned.beginDelivery(partition, offset);
       for (const [partition, last] of lastOffsets(records)) this.owned.deliver(partition, last + 1n);
       this.#passRemoved();
     });
@@ -299,7 +300,10 @@ export class Consumer {
   /** Once every record has been delivered, moves on to the ends of their pages. Returns whether it did. */
   #passRemoved(): boolean {
     if (this.#buffered.length || !this.#tail?.ends.size) return false;
-    for (const [partition, end] of this.#tail.ends) this.owned.deliver(partition, end);
+    for (const [partition, end] of this.#tail.ends) {
+      this.owned.beginDelivery(partition, end);
+      this.owned.deliver(partition, end);
+    }
     this.#tail.ends.clear();
     return true;
   }

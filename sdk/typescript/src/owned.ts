@@ -55,6 +55,10 @@ interface Owned {
   committed: bigint;
   /** None for the oldest event. */
   next?: bigint;
+  /** Whether the group is known to have a committed offset. */
+  hasOffset?: boolean;
+  /** Where the oldest event was, if reading began there. Without a committed offset, a rewind goes here. */
+  first?: bigint;
   isPaused?: boolean;
   /** A seek since a commit failed. The rewind goes here, and not to the committed offset. */
   sought?: bigint;
@@ -106,8 +110,9 @@ export class OwnedPartitions {
     for (const [partition, owned] of this.partitions) {
       if (owned.isInitialized) continue;
       owned.isInitialized = true;
-      owned.next = committed.get(partition);
-      owned.committed = owned.next ?? 0n;
+      owned.hasOffset = committed.has(partition);
+      owned.next = committed.get(partition) ?? owned.first;
+      owned.committed = committed.get(partition) ?? 0n;
       if (owned.sought === undefined) continue;
       this.uncommitted.delete(partition);
       this.deliver(partition, owned.sought);
@@ -118,6 +123,20 @@ export class OwnedPartitions {
   positions(): Map<number, Start> {
     const readable = [...this.partitions].filter(([, it]) => it.isInitialized && !it.isPaused);
     return new Map(readable.map(([partition, it]) => [partition, it.next ?? "oldest"]));
+  }
+
+  /** The application is about to be given the partition's events from the offset on. */
+  beginDelivery(partition: number, offset: bigint): void {
+    const owned = this.get(partition);
+    if (owned.next === undefined) [owned.next, owned.first] = [offset, offset];
+  }
+
+  /** The commits that fix where the group starts, in the partitions that were read without a committed offset. */
+  starts(): Commit[] {
+    return [...this.uncommitted.values()].flatMap((commit) => {
+      const owned = this.partitions.get(commit.partition);
+      return owned?.first === undefined || owned.hasOffset ? [] : [{ ...commit, offset: owned.first }];
+    });
   }
 
   /** The application has been given the partition's events before the offset. */
@@ -184,7 +203,7 @@ export class OwnedPartitions {
       else this.uncommitted.delete(partition);
     }
     const stillOwned = this.stillOwned(commits);
-    for (const it of stillOwned) this.get(it.partition).committed = it.offset;
+    for (const it of stillOwned) Object.assign(this.get(it.partition), { committed: it.offset, hasOffset: true });
     return stillOwned;
   }
 

@@ -96,6 +96,9 @@ export class Processor {
 
   /** Commits the events of one poll, in as many batches as it takes. */
   async #process(records: StreamRecord[]): Promise<void> {
+    // Without a committed offset, the next owner would not notice if retention took these events.
+    const starts = this.consumer.owned.starts();
+    if (starts.length) await this.consumer.commitWith(new Batch(), starts);
     const [seen, held] = [new Set<number>(), new Set<number>()];
     const rest = [];
     for (const record of records) {
@@ -212,12 +215,12 @@ function describe(error: unknown, lengthMax: number): string {
 }
 
 /** Whether the group's offsets or owners are not as this member knew them. */
-function isOvertaken(error: unknown): boolean {
+export function isOvertaken(error: unknown): boolean {
   return hasReason(error, "fenced", "offset_moved", "unknown_member");
 }
 
 /** Whether every event would meet the error, at every attempt. */
-function isFatal(error: unknown): boolean {
+export function isFatal(error: unknown): boolean {
   if (error instanceof NotAttemptedError && !error.retryable)
     return !hasReason(error, "too_large", "malformed", "unknown_partition", "id_reused", "snapshot_expired");
   return hasReason(error, "dropped");

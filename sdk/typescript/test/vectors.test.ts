@@ -11,6 +11,7 @@ import { callHead, encodeCall, idMessage, receiptOf, refusalOf, unknownReason } 
 import { destination, login, PIPELINE_OPENING } from "../src/connection.js";
 import { FrameReader } from "../src/frames.js";
 import * as pb from "../src/messages.js";
+import { isFatal, isOvertaken } from "../src/processor.js";
 import { decodePage } from "../src/records.js";
 import { tailOpening } from "../src/subscriptions.js";
 import { PACKAGE } from "./support.js";
@@ -55,14 +56,26 @@ test("batches have the vectors' frames and homes", () => {
   }
 });
 
+function outcomeIn(frame: string) {
+  const response = responseIn(frame);
+  if (response.notAttempted) throw refusalOf(response.notAttempted);
+  if (response.unknown !== undefined) throw new UnknownOutcomeError(unknownReason(response.unknown));
+  return receiptOf(response);
+}
+
+test("a processor has the vectors' verdicts", () => {
+  for (const { frame, reason, verdict } of VECTORS.verdicts) {
+    const hasVerdict = (error: unknown) =>
+      verdict === (isFatal(error) ? "stop" : isOvertaken(error) ? "rewind" : "retry");
+    assert.throws(() => outcomeIn(frame), hasVerdict, reason);
+  }
+});
+
 test("responses mean what the vectors say", () => {
   for (const it of VECTORS.responses) {
-    const response = responseIn(it.frame);
     let got: Json;
     try {
-      if (response.notAttempted) throw refusalOf(response.notAttempted);
-      if (response.unknown !== undefined) throw new UnknownOutcomeError(unknownReason(response.unknown));
-      got = asJson(receiptJson(receiptOf(response)));
+      got = asJson(receiptJson(outcomeIn(it.frame)));
     } catch (error) {
       got = asJson(errorJson(error));
     }

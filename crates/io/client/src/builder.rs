@@ -17,6 +17,9 @@ use crate::transport::{
 };
 use crate::{Client, Error, advertised};
 
+/// A longer timeout is cut to this century, so that no deadline overflows.
+pub(crate) const TIMEOUT_MAX: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
 /// The settings of a [`Client`].
 #[derive(Clone, Debug)]
 pub struct ClientBuilder {
@@ -33,7 +36,7 @@ impl Default for ClientBuilder {
 impl ClientBuilder {
     /// Sets how long each call may take, including its retries. The default is 5 seconds.
     pub fn timeout(self, timeout: Duration) -> Self {
-        Self { timeout, ..self }
+        Self { timeout: timeout.min(TIMEOUT_MAX), ..self }
     }
 
     /// Uses TLS, for a secured cluster. A typical connector is `Connector::trusting("ca.crt")`.

@@ -12,6 +12,7 @@ use kore_model::{
     Response, Row, StreamPartition, UnknownOutcome, Version, WriteResult,
 };
 
+use crate::builder::TIMEOUT_MAX;
 use crate::driver::{self, Driver};
 use crate::{ClientBuilder, ClientStats, Error};
 
@@ -37,7 +38,7 @@ impl Client {
 
     /// Returns a clone whose calls have this timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { driver: self.driver.clone(), timeout }
+        Self { driver: self.driver.clone(), timeout: timeout.min(TIMEOUT_MAX) }
     }
 
     /// Returns a new request ID for this batch. The batch can be retried with it for the length of

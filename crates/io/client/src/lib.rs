@@ -53,6 +53,8 @@ pub use commit::{CommitError, CommitFailure, Committed, outcome_of};
 pub use error::Error;
 pub use futures::{StreamExt, TryStreamExt};
 pub use group::UnnamedOffsets;
+#[doc(hidden)]
+pub use group::Verdict;
 pub use group::{
     Attempt, AttemptError, Consumer, ConsumerBuilder, DeadLetter, EventError, EventFailure,
     GroupPartitionStatus, GroupStatus, Polled, Processor, Progress, RetryPolicy,

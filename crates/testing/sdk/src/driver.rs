@@ -85,7 +85,7 @@ impl Driver {
 
     /// Its calls have 50 seconds, for a case that holds their requests.
     pub async fn start_unhurried(library: &Library, access: &Access) -> Result<Self> {
-        let variables = [("KORE_DRIVER_UNHURRIED", "yes")];
+        let variables = [("KORE_DRIVER_TIMEOUT", "50")];
         Self::connected(library, Self::launch(library, access, &variables).await?)
     }
 

@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use kore_client::{ConsumerRecord, Error, Page, ReadPosition, Start, Token};
+use kore_client::{ConsumerRecord, Error, Page, ReadPosition, Start, Token, Verdict};
 use kore_control::ClusterId;
 use kore_model::{
     AbortReason, Catalog, Event, EventOffset, FoundState, GeneratedId, Header, Invalid, NodeId,
-    NotAttempted, Offset, PartitionId, Receipt, Request, Response, Retention, Row, StreamId,
-    StreamPartition, Timestamp, UnknownOutcome, Version, WriteResult,
+    NotAttempted, Offset, PartitionId, Receipt, Request, Resource, Response, Retention, Row,
+    StreamId, StreamPartition, Timestamp, UnknownOutcome, Version, WriteResult,
 };
 use kore_sdk_tests::messages;
 use kore_wire::{Call, CallOptions, Destination, TailRequest, TailRole, framed, login, pb, pushes};
@@ -28,6 +28,7 @@ async fn the_vectors_are_what_the_server_gives() {
         "description": description(),
         "batches": batches(),
         "responses": responses(),
+        "verdicts": verdicts(),
         "pages": pages(),
     });
     if std::env::var_os("UPDATE_VECTORS").is_some() {
@@ -209,6 +210,67 @@ fn batches() -> Value {
         json!({"batch": json, "home": home.0, "frame": frame(|out| framed::put_message(&pb::Call::from(call), out))})
     };
     batches.map(vector).into()
+}
+
+/// What a processor does after each failure of its batch. The Rust client must agree too.
+fn verdicts() -> Value {
+    use pb::call_response::Response as Case;
+
+    let (node, name) = (NodeId(1), || "orders".into());
+    let retry: [Error; _] = [
+        AbortReason::ConditionFailed { condition: 0, found: FoundState::Absent }.into(),
+        AbortReason::OutOfBounds { write: 0, current: -3 }.into(),
+        AbortReason::Overflow { write: 0, current: i64::MAX }.into(),
+        AbortReason::NotACounter { write: 0 }.into(),
+        AbortReason::ReadsTooLarge.into(),
+        AbortReason::Cancelled.into(),
+        NotAttempted::NotLeader { partition: None, leader: None }.into(),
+        NotAttempted::Busy { retry_after: Duration::from_millis(100) }.into(),
+        NotAttempted::Contended.into(),
+        NotAttempted::Unavailable { partition: None }.into(),
+        NotAttempted::DiskFull.into(),
+        NotAttempted::NearLimit { node, resource: Resource::Memory }.into(),
+        NotAttempted::StreamFull { node, stream: name() }.into(),
+        Invalid::TooLarge { what: "a key".into(), size: 5000, limit: 4096 }.into(),
+        Invalid::Malformed("a key is empty".into()).into(),
+        Invalid::UnknownPartition { partition: 9, count: 3 }.into(),
+        Invalid::IdReused.into(),
+        Invalid::SnapshotExpired.into(),
+        UnknownOutcome::TimedOut.into(),
+        UnknownOutcome::Interrupted.into(),
+        UnknownOutcome::TooOld.into(),
+    ];
+    let rewind: [Error; _] = [
+        AbortReason::Fenced { index: 0 }.into(),
+        AbortReason::OffsetMoved { index: 0, found: Offset(7) }.into(),
+    ];
+    let stop: [Error; _] = [
+        AbortReason::Dropped.into(),
+        Invalid::UnknownTable(name()).into(),
+        Invalid::UnknownStream(name()).into(),
+        Invalid::IdFromFuture.into(),
+        Invalid::OffsetDropped { asked: Offset(0), first: Offset(7) }.into(),
+        Invalid::Unauthenticated.into(),
+        Invalid::PermissionDenied { user: "app".into(), needs: "write:table:orders".into() }.into(),
+    ];
+    let vector = |(verdict, error): (Verdict, Error)| {
+        assert_eq!(Verdict::of(&error), verdict, "{error}");
+        let response = Some(match error.clone() {
+            Error::Aborted(it) => Case::Aborted(it.into()),
+            Error::NotAttempted(it) => Case::NotAttempted(it.into()),
+            Error::Unknown(it) => Case::Unknown(pb::UnknownOutcome::from(it).into()),
+            other => panic!("{other:?} is not an outcome"),
+        });
+        let message = pb::CallResponse { correlation_id: 1, response, ..Default::default() };
+        json!({
+            "frame": frame(|out| framed::put_message(&message, out)),
+            "reason": messages::Failure::from(error).reason,
+            "verdict": format!("{verdict:?}").to_lowercase(),
+        })
+    };
+    let all = retry.map(|it| (Verdict::Retry, it)).into_iter();
+    let all = all.chain(rewind.map(|it| (Verdict::Rewind, it)));
+    all.chain(stop.map(|it| (Verdict::Stop, it))).map(vector).collect()
 }
 
 fn responses() -> Value {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -76,8 +77,10 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	if os.Getenv("KORE_DRIVER_UNHURRIED") != "" {
-		config.Timeout = 50 * time.Second
+	if timeout := os.Getenv("KORE_DRIVER_TIMEOUT"); timeout == "Infinity" {
+		config.Timeout = math.MaxInt64
+	} else {
+		config.Timeout, _ = time.ParseDuration(timeout + "s")
 	}
 	client, err := kore.Connect(context.Background(), config)
 	if respond(0, object{}, err); err != nil {
@@ -238,6 +241,7 @@ func (d *driver) process(ctx context.Context, r request) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	err := d.client.Process(ctx, config, policy, func(ctx context.Context, records []kore.Record) (*kore.Batch, error) {
+		defer overwrite(records)
 		if first := records[0]; first.LastError != nil && first.Attempt == r.GivesUpAt {
 			return nil, fmt.Errorf("%w: after %v", kore.ErrDeadLetter, first.LastError)
 		}
@@ -253,6 +257,13 @@ func (d *driver) process(ctx context.Context, r request) error {
 		for _, record := range records {
 			if string(record.Value) == "crash" {
 				panic("a crash")
+			}
+			if string(record.Value) == "cancelled" && record.Attempt == 1 {
+				return nil, context.Canceled
+			}
+			if string(record.Value) == "hopeless" {
+				_, err := d.client.Get(ctx, kore.Key{Table: r.Table + ".missing", Name: "key"})
+				return nil, fmt.Errorf("%w: %w", kore.ErrDeadLetter, err)
 			}
 			if string(record.Value) == "named" {
 				batch.WithID(kore.UndatedID("named", 10*time.Minute))
@@ -291,6 +302,17 @@ func (d *driver) process(ctx context.Context, r request) error {
 		return nil
 	}
 	return err
+}
+
+func overwrite(records []kore.Record) {
+	for _, record := range records {
+		clear(record.Key)
+		clear(record.Value)
+		for _, header := range record.Headers {
+			clear(header.Value)
+		}
+		clear(record.Headers)
+	}
 }
 
 func (d *driver) getImpatiently(ctx context.Context, key kore.Key) error {

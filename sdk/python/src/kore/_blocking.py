@@ -145,13 +145,16 @@ class Client:
         self, config: GroupConfig, policy: RetryPolicy, handler: Handler, *, stop: threading.Event | None = None
     ) -> None:
         """Runs until `stop` is set or the thread is interrupted. The handler runs on the calling thread."""
-        jobs: queue.SimpleQueue[tuple[list[Record], Future[Batch | None]]] = queue.SimpleQueue()
+        # An exception crosses as a value, because asyncio would take some for a cancellation.
+        jobs: queue.SimpleQueue[tuple[list[Record], Future[Batch | Exception | None]]] = queue.SimpleQueue()
         stopping: Future[None] = Future()
 
         async def hand_over(records: list[Record]) -> Batch | None:
-            result: Future[Batch | None] = Future()
+            result: Future[Batch | Exception | None] = Future()
             jobs.put((records, result))
-            return await asyncio.wrap_future(result)
+            if isinstance(outcome := await asyncio.wrap_future(result), Exception):
+                raise outcome
+            return outcome
 
         async def run() -> None:
             task = asyncio.create_task(self._client.process(config, policy, hand_over))
@@ -168,11 +171,8 @@ class Client:
                     continue
                 try:
                     result.set_result(handler(records))
-                except StopIteration as error:
-                    # An asyncio future cannot hold it.
-                    result.set_exception(RuntimeError(repr(error)))
                 except Exception as error:
-                    result.set_exception(error)
+                    result.set_result(error)
         finally:
             stopping.set_result(None)
             running.result()

@@ -292,8 +292,8 @@ class AsyncClient:
         except NotAttemptedError as error:
             if error.retryable:
                 raise
-            # Another member may have been first.
-            if (await self._requests.stream(name)).retention.age_ms == default_ms:
+            # Another member may have been first, which no cached map is sure to show.
+            if (await self._requests.latest_map(self._requests.timeout)).stream(name).retention.age_ms == default_ms:
                 remedy = f"run `kore stream alter {name} --retention forever`, which this client could not do"
                 detail = f"dead letters would expire after 7 days: {remedy}: {error}"
                 raise NotAttemptedError(Reason.MALFORMED, detail) from error

@@ -90,6 +90,8 @@ class AsyncConsumer:
             await self._ready.wait(None if deadline is None else deadline - monotonic())
         records = self._buffered[: self._config.max_poll_records]
         del self._buffered[: len(records)]
+        for partition, offset in {it.partition: it.offset for it in reversed(records)}.items():
+            self._owned.begin_delivery(partition, offset)
         for partition, offset in {it.partition: it.offset for it in records}.items():
             self._owned.deliver(partition, offset + 1)
         self._pass_removed()
@@ -289,6 +291,7 @@ class AsyncConsumer:
         if self._buffered or not self._tail or not self._tail._ends:
             return False
         for partition, end in self._tail._ends.items():
+            self._owned.begin_delivery(partition, end)
             self._owned.deliver(partition, end)
         self._tail._ends.clear()
         return True

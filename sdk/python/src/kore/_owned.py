@@ -47,6 +47,10 @@ class Owned:
     committed: int = 0
     next: int | None = None
     """None for the oldest event."""
+    has_offset: bool = False
+    """Whether the group is known to have a committed offset."""
+    first: int | None = None
+    """Where the oldest event was, if reading began there. Without a committed offset, a rewind goes here."""
     is_paused: bool = False
     sought: int | None = None
     """A seek since a commit failed. The rewind goes here, and not to the committed offset."""
@@ -78,8 +82,8 @@ class OwnedPartitions:
         """Takes offsets that were fetched after `uninitialized` was last called."""
         for partition, owned in self.partitions.items():
             if not owned.is_initialized:
-                owned.is_initialized, owned.next = True, committed.get(partition)
-                owned.committed = owned.next or 0
+                owned.is_initialized, owned.has_offset = True, partition in committed
+                owned.committed, owned.next = committed.get(partition, 0), committed.get(partition, owned.first)
                 if (offset := owned.sought) is not None:
                     owned.sought = None
                     self.uncommitted.pop(partition, None)
@@ -95,6 +99,19 @@ class OwnedPartitions:
             for partition, it in self.partitions.items()
             if it.is_initialized and not it.is_paused
         }
+
+    def begin_delivery(self, partition: int, offset: int) -> None:
+        """The application is about to be given the partition's events from the offset on."""
+        if (owned := self.partitions[partition]).next is None:
+            owned.next = owned.first = offset
+
+    def starts(self) -> list[Commit]:
+        """The commits that fix where the group starts, in the partitions that were read without a committed offset."""
+        return [
+            commit._replace(offset=owned.first)
+            for partition, commit in self.uncommitted.items()
+            if (owned := self.partitions.get(partition)) and not owned.has_offset and owned.first is not None
+        ]
 
     def deliver(self, partition: int, offset: int) -> None:
         """The application has been given the partition's events before the offset."""
@@ -159,7 +176,7 @@ class OwnedPartitions:
                 self.uncommitted[commit.partition] = rest._replace(expected=commit.offset)
             owned = self.partitions.get(commit.partition)
             if owned and owned.generation == commit.generation:
-                owned.committed = commit.offset
+                owned.committed, owned.has_offset = commit.offset, True
                 still_owned.append(commit)
         return still_owned
 

@@ -87,6 +87,9 @@ class Processor:
 
     async def _process(self, records: list[Record]) -> None:
         """Commits the events of one poll, in as many batches as it takes."""
+        # Without a committed offset, the next owner would not notice if retention took these events.
+        if starts := self._consumer._owned.starts():
+            await self._consumer._commit(Batch(), starts)
         runs: deque[list[Record]] = deque()
         rest, seen, held = [], set(), set()
         for record in records:
@@ -114,9 +117,7 @@ class Processor:
         """Commits the events' effects, or the dead letter of a single one, or else returns why not."""
         declared = None
         try:
-            # The handler gets a copy, so that it cannot reorder the events whose offsets are committed.
-            result = self._handler(list(records))
-            batch = await result if inspect.isawaitable(result) else result
+            batch = await self._call_handler(records)
         except Exception as error:
             if _is_fatal(error):
                 raise
@@ -133,6 +134,16 @@ class Processor:
         if declared is not None:
             self._warn("gave up", records[0], declared)
         return None
+
+    async def _call_handler(self, records: list[Record]) -> Batch | None:
+        try:
+            # The handler gets copies, so that its changes reach no offset, retry or dead letter.
+            result = self._handler([replace(it, headers=list(it.headers)) for it in records])
+            return await result if inspect.isawaitable(result) else result
+        except asyncio.CancelledError as error:
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            raise RuntimeError("the handler waited for a task that was cancelled") from error
 
     def _schedule_retry(self, record: Record, error: Exception) -> None:
         self._warn("failed", record, error)

@@ -142,6 +142,7 @@ impl Consumer {
             let is_cut_short = records.len() == remaining;
             let last = records.last().filter(|_| is_cut_short);
             let first = last.map_or(page.next, |last| Offset(last.offset.0 + 1));
+            self.owned.begin_delivery(partition, page.first);
             self.owned.deliver(partition, first);
             self.read_ahead.deliver(page, first);
             events.extend(records.into_iter().map(|record| ConsumerRecord { partition, record }));
@@ -156,6 +157,7 @@ impl Consumer {
         let more = std::iter::from_fn(|| self.ready());
         let pages: Vec<_> = [first].into_iter().chain(more).take(PAGES_MAX).collect();
         for page in &pages {
+            self.owned.begin_delivery(page.partition, page.first);
             self.owned.deliver(page.partition, page.next);
         }
         Ok(pages)

@@ -13,6 +13,7 @@ mod rebalance;
 mod replay;
 mod session;
 mod settings;
+mod verdict;
 
 pub use admin::{GroupPartitionStatus, GroupStatus};
 pub use builder::ConsumerBuilder;
@@ -23,3 +24,4 @@ pub use processor::{
 };
 pub use rebalance::Polled;
 pub use settings::UnnamedOffsets;
+pub use verdict::Verdict;

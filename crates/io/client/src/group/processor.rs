@@ -14,14 +14,13 @@ use std::time::Duration;
 
 use kore_control::StreamChange;
 use kore_model::group::{EventRetry, StreamPartitionRef};
-use kore_model::{
-    AbortReason, Batch, Invalid, Name, NotAttempted, Offset, Retention, StreamPartition,
-};
+use kore_model::{Batch, Invalid, Name, Offset, PartitionCommit, Retention, StreamPartition};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::warn;
 
 use super::consumer::is_transient;
-use super::{Consumer, ConsumerBuilder, DeadLetter};
+use super::{Consumer, ConsumerBuilder, DeadLetter, Verdict};
+use crate::builder::TIMEOUT_MAX;
 use crate::{Client, CommitError, CommitFailure, ConsumerRecord, Error};
 
 const JOIN_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -134,12 +133,12 @@ impl fmt::Display for AttemptError {
 impl Client {
     /// Makes a stream that has the default retention keep its events for ever.
     async fn keep_dead_letters(&self, name: &Name) -> Result<(), Error> {
-        let expiring = async || {
-            self.describe().await?;
-            let stream = self.stream_with(name, StreamPartition(0)).await?;
-            Ok::<_, Error>((stream.retention.age == Retention::default().age).then_some(stream))
-        };
-        let Some(stream) = expiring().await? else { return Ok(()) };
+        let expires = |retention: Retention| retention.age == Retention::default().age;
+        self.describe().await?;
+        let stream = self.stream_with(name, StreamPartition(0)).await?;
+        if !expires(stream.retention) {
+            return Ok(());
+        }
         let change = StreamChange {
             retention: Some(Retention { age: Retention::FOR_EVER.age, ..stream.retention }),
             if_revision: Some(stream.revision),
@@ -147,8 +146,8 @@ impl Client {
         };
         match self.alter_stream(name.clone(), change).await {
             Err(error) if error.is_retryable() => Err(error),
-            // Another member may have been first.
-            Err(error) if expiring().await?.is_some() => Err(Invalid::Malformed(format!(
+            // Another member may have been first, which only the latest map is sure to show.
+            Err(error) if expires(self.stream(name).await?.retention) => Err(Invalid::Malformed(format!(
                 "dead letters would expire after 7 days: run `kore stream alter {name} --retention \
                  forever`, which this client could not do: {error}"
             ))
@@ -202,6 +201,16 @@ impl Processor {
         let (mut progress, mut held) = (Progress::default(), BTreeSet::new());
         let mut pending = self.poll().await?;
         self.report_retries();
+        // Without a committed offset, the next owner would not notice if retention took these events.
+        let starts = self.consumer.owned.starts();
+        if !starts.is_empty()
+            && let Err(error) = self.consumer.commit_part(&starts, Batch::new()).await
+        {
+            return match is_transient(&error.failure) {
+                true => Ok(self.interrupt(progress, &error)),
+                false => Err(error.into()),
+            };
+        }
         while let Some(mut events) = pending.pop() {
             events.retain(|event| !held.contains(&event.partition));
             let Some(first) = events.first() else { continue };
@@ -212,12 +221,7 @@ impl Processor {
                     progress.processed += events.len();
                     None
                 }
-                Tried::Overtaken(why) => {
-                    // The remaining events stay uncommitted, so the next poll rewinds to them.
-                    warn!(group = %self.consumer.config.group, %why, "events will be read again");
-                    self.consumer.back_off();
-                    return Ok(Progress { interrupted_by: Some(why.to_string()), ..progress });
-                }
+                Tried::Overtaken(why) => return Ok(self.interrupt(progress, &why)),
                 Tried::Failed(_) if events.len() > 1 => {
                     pending.push(events.split_off(events.len() / 2));
                     pending.push(events);
@@ -250,6 +254,14 @@ impl Processor {
     /// Leaves the group, so that the other members get its partitions at once.
     pub async fn leave(self) -> Result<(), Error> {
         self.consumer.leave().await
+    }
+
+    /// The remaining events stay uncommitted, so the next poll rewinds to them.
+    fn interrupt(&mut self, progress: Progress, why: &CommitError) -> Progress {
+        warn!(group = %self.consumer.config.group, %why, "events will be read again");
+        self.consumer.owned.begin_commit();
+        self.consumer.back_off();
+        Progress { interrupted_by: Some(why.to_string()), ..progress }
     }
 
     /// Returns a stack of the runs of events to try. An event that has failed before is a run of its
@@ -299,14 +311,11 @@ impl Processor {
         let Err(error) = self.consumer.commit_events(events, batch).await else {
             return Ok(outcome);
         };
-        match &error.failure {
-            CommitFailure::Aborted(AbortReason::Dropped) => Err(error.into()),
-            CommitFailure::Aborted(_) if is_transient(&error.failure) => {
-                Ok(Tried::Overtaken(error))
-            }
-            CommitFailure::NotAttempted(why) if is_fatal(why) => Err(error.into()),
+        match Verdict::of(&error.clone().into()) {
             // A batch of unknown outcome may have committed, so each retry rereads the offset.
-            _ => Ok(Tried::Failed(AttemptError::Commit(error))),
+            Verdict::Retry => Ok(Tried::Failed(AttemptError::Commit(error))),
+            Verdict::Rewind => Ok(Tried::Overtaken(error)),
+            Verdict::Stop => Err(error.into()),
         }
     }
 
@@ -337,7 +346,7 @@ impl Processor {
         let pause = backoff.saturating_mul(1 << (attempts - 1).min(30)).min(backoff_max);
         let next = Attempt { number: attempts.saturating_add(1), last_error: Some(error) };
         self.failed.insert(event.partition, (event.record.offset, next));
-        self.retries.insert(event.partition, Instant::now() + pause);
+        self.retries.insert(event.partition, Instant::now() + pause.min(TIMEOUT_MAX));
         self.consumer.hold(event.partition, event.record.offset);
     }
 
@@ -354,27 +363,12 @@ impl Processor {
     }
 }
 
-/// Whether every event would meet the refusal, at every attempt.
-fn is_fatal(why: &NotAttempted) -> bool {
-    match why {
-        NotAttempted::Invalid(
-            Invalid::TooLarge { .. }
-            | Invalid::Malformed(_)
-            | Invalid::UnknownPartition { .. }
-            | Invalid::SnapshotExpired,
-        ) => false,
-        _ => !why.is_retryable(),
-    }
-}
-
 /// An error stops the processor only if every event would meet it.
 impl From<Error> for EventError {
     fn from(error: Error) -> Self {
-        match &error {
-            Error::NotAttempted(why) if !is_fatal(why) => Self::Retry(error.to_string()),
-            Error::Aborted(why) if *why != AbortReason::Dropped => Self::Retry(error.to_string()),
-            _ if error.is_retryable() => Self::Retry(error.to_string()),
-            _ => Self::Stop(error),
+        match Verdict::of(&error) {
+            Verdict::Retry | Verdict::Rewind => Self::Retry(error.to_string()),
+            Verdict::Stop => Self::Stop(error),
         }
     }
 }
@@ -399,9 +393,16 @@ impl Consumer {
         batch: Batch,
     ) -> Result<(), CommitError> {
         let ends = events.iter().map(|it| (it.partition, Offset(it.record.offset.0 + 1))).collect();
-        let commits = self.owned.uncommitted_before(&ends);
-        self.config.commit(batch, &self.member, &commits).await?;
-        self.owned.mark_partly_committed(&commits);
+        self.commit_part(&self.owned.uncommitted_before(&ends), batch).await
+    }
+
+    async fn commit_part(
+        &mut self,
+        commits: &[PartitionCommit],
+        batch: Batch,
+    ) -> Result<(), CommitError> {
+        self.config.commit(batch, &self.member, commits).await?;
+        self.owned.mark_partly_committed(commits);
         self.failures = 0;
         Ok(())
     }

@@ -34,6 +34,10 @@ struct OwnedPartition {
     is_paused: bool,
     /// A seek since a commit failed. The rewind goes here, and not to the committed offset.
     sought: Option<Offset>,
+    /// Whether the group is known to have a committed offset.
+    has_offset: bool,
+    /// Where the oldest event was, if reading began there. Without a committed offset, a rewind goes here.
+    first: Option<Offset>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,8 +53,14 @@ impl OwnedPartitions {
         self.partitions
             .retain(|partition, it| assignment.partitions.get(partition) == Some(&it.generation));
         for (&partition, &generation) in &assignment.partitions {
-            let new = OwnedPartition { generation, cursor: None, is_paused: false, sought: None };
-            self.partitions.entry(partition).or_insert(new);
+            self.partitions.entry(partition).or_insert(OwnedPartition {
+                generation,
+                cursor: None,
+                is_paused: false,
+                sought: None,
+                has_offset: false,
+                first: None,
+            });
         }
     }
 
@@ -72,10 +82,10 @@ impl OwnedPartitions {
     /// Sets a partition's position. `committed` must have been fetched after
     /// [`Self::uninitialized`] last returned the partition.
     pub fn initialize(&mut self, partition: StreamPartition, committed: Option<Offset>) {
-        let next = committed.map_or(Start::OLDEST, Start::Offset);
-        let cursor = Cursor { committed: committed.unwrap_or_default(), next };
         let Some(owned) = self.partitions.get_mut(&partition) else { return };
-        owned.cursor = Some(cursor);
+        let next = committed.or(owned.first).map_or(Start::OLDEST, Start::Offset);
+        owned.cursor = Some(Cursor { committed: committed.unwrap_or_default(), next });
+        owned.has_offset = committed.is_some();
         if let Some(offset) = owned.sought.take() {
             self.uncommitted.remove(&partition);
             self.deliver(partition, offset);
@@ -129,6 +139,24 @@ impl OwnedPartitions {
             .filter_map(position)
             .sorted_unstable_by_key(|it| it.partition)
             .collect()
+    }
+
+    /// Records that the application is about to be given the partition's events from `offset` on.
+    pub fn begin_delivery(&mut self, partition: StreamPartition, offset: Offset) {
+        let owned = self.partitions.get_mut(&partition).expect("only owned partitions are read");
+        if owned.cursor.is_some_and(|it| it.next == Start::OLDEST) {
+            owned.first = Some(offset);
+        }
+    }
+
+    /// Returns the commits that fix where the group starts, in the partitions that were read without
+    /// a committed offset.
+    pub fn starts(&self) -> Vec<PartitionCommit> {
+        let start = |commit: PartitionCommit| {
+            let owned = self.partitions.get(&commit.partition).filter(|it| !it.has_offset)?;
+            Some(PartitionCommit { offset: owned.first?, ..commit })
+        };
+        self.uncommitted().filter_map(start).collect()
     }
 
     /// Records that the application has been given the partition's events before `offset`.
@@ -205,7 +233,7 @@ impl OwnedPartitions {
         ends.iter().map(shorten).collect()
     }
 
-    /// Records that a batch has committed with [`Self::uncommitted_before`].
+    /// Records that a batch has committed with [`Self::uncommitted_before`] or [`Self::starts`].
     pub fn mark_partly_committed(&mut self, commits: &[PartitionCommit]) {
         for commit in commits {
             if let Some(rest) = self.uncommitted.remove(&commit.partition)
@@ -215,9 +243,10 @@ impl OwnedPartitions {
                 self.uncommitted.insert(commit.partition, rest);
             }
             let owned = self.partitions.get_mut(&commit.partition);
-            let owned = owned.filter(|owned| owned.generation == commit.generation);
-            if let Some(cursor) = owned.and_then(|owned| owned.cursor.as_mut()) {
-                cursor.committed = commit.offset;
+            if let Some(owned) = owned.filter(|owned| owned.generation == commit.generation)
+                && let Some(cursor) = &mut owned.cursor
+            {
+                (cursor.committed, owned.has_offset) = (commit.offset, true);
             }
         }
     }

@@ -253,7 +253,7 @@ impl<'a> Members<'a> {
     }
 
     /// Member `a` has polled ten events, and their batch has been aborted.
-    async fn after_abort(lab: &Relayed<'a>, case: &str) -> Result<Self> {
+    pub async fn after_abort(lab: &Relayed<'a>, case: &str) -> Result<Self> {
         let it = Self::new(lab, case, 1).await?;
         it.append(0, 10).await?;
         it.join("a", MemberOptions::default()).await?;

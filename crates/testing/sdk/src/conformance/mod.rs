@@ -25,11 +25,13 @@ mod relayed;
 mod resets;
 mod rotation;
 mod scripted;
+mod settings;
 mod shares;
 mod short_ids;
 mod slow_node;
 mod stale_tail;
 mod updates;
+mod verdicts;
 mod writers;
 
 use std::path::PathBuf;
@@ -87,6 +89,9 @@ pub struct Args {
     /// Run only the random steps, with this many seeds from --seed on
     #[arg(long)]
     seeds: Option<u64>,
+    /// Run only the cases behind a relay whose names have this text
+    #[arg(long, value_name = "TEXT")]
+    relayed: Option<String>,
     /// Run only the cases whose nodes the suite plays itself
     #[arg(long)]
     scripted: bool,
@@ -115,9 +120,11 @@ impl Args {
             return case.run_here(&self.kore, &self.libraries).await;
         } else if self.dialling {
             return self.dial().await;
+        } else if let Some(only) = &self.relayed {
+            return relayed::run(&self.kore, &self.libraries, self.seed, only).await;
         } else if let Some(seeds) = self.seeds {
             for seed in self.seed..self.seed + seeds {
-                relayed::run(&self.kore, &self.libraries, seed, false).await?;
+                relayed::run(&self.kore, &self.libraries, seed, "random steps").await?;
             }
             return Ok(());
         }
@@ -128,7 +135,7 @@ impl Args {
         if self.scripted {
             return Ok(());
         }
-        relayed::run(&self.kore, &self.libraries, self.seed, true).await?;
+        relayed::run(&self.kore, &self.libraries, self.seed, "").await?;
         moved_nodes::run(&self.kore, &self.libraries).await?;
         self.dial().await?;
         stale_tail::run(&self.kore, &self.libraries).await?;
@@ -173,6 +180,7 @@ impl Args {
     }
 
     async fn dial(&self) -> Result<()> {
+        settings::run(&self.kore, &self.libraries).await?;
         rotation::run(&self.kore, &self.libraries).await?;
         EnclosedCase::Names.run_in_copy(&self.kore, &self.libraries)?;
         EnclosedCase::CutLinks.run_in_copy(&self.kore, &self.libraries)

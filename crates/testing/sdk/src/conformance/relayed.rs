@@ -17,7 +17,7 @@ use serde_json::{from_value, json};
 use super::cases::until;
 use super::processors::{Processors, counter};
 use super::relay::Relay;
-use super::{late_retries, members, random_members, updates};
+use super::{late_retries, members, random_members, updates, verdicts};
 use crate::driver::{Access, Driver, Library};
 
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -29,14 +29,11 @@ pub struct Relayed<'a> {
     pub processors: Processors<'a>,
     pub admin: &'a Client,
     pub relay: &'a Relay,
+    pub kore: &'a Path,
 }
 
-pub async fn run(
-    kore: &Path,
-    libraries: &[Library],
-    seed: u64,
-    has_fixed_cases: bool,
-) -> Result<()> {
+/// Runs the cases whose names have the text `only`.
+pub async fn run(kore: &Path, libraries: &[Library], seed: u64, only: &str) -> Result<()> {
     let mut nodes = Vec::new();
     for library in libraries {
         let relay = Relay::start().await?;
@@ -48,7 +45,7 @@ pub async fn run(
         nodes.push((library, relay, cluster));
     }
     let failures = join_all(
-        nodes.iter().map(|(library, relay, _)| failures(library, relay, seed, has_fixed_cases)),
+        nodes.iter().map(|(library, relay, _)| failures(kore, library, relay, seed, only)),
     );
     let failures = failures.await.into_iter().collect::<Result<Vec<_>>>()?.concat();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
@@ -57,14 +54,15 @@ pub async fn run(
 }
 
 async fn failures(
+    kore: &Path,
     library: &Library,
     relay: &Relay,
     seed: u64,
-    has_fixed_cases: bool,
+    only: &str,
 ) -> Result<Vec<String>> {
     let access = &Access { servers: vec![relay.address.clone()], login: None };
     let admin = &Client::builder().timeout(ADMIN_TIMEOUT).connect(&access.servers).await?;
-    let it = &Relayed { processors: Processors { library, access, admin }, admin, relay };
+    let it = &Relayed { processors: Processors { library, access, admin }, admin, relay, kore };
     // These mostly wait for a timeout, so they run beside the others.
     let slow = vec![
         ("an update ends within its timeout", it.slow_update().boxed_local()),
@@ -113,20 +111,29 @@ async fn failures(
         ("slow members do not fence each other", members::slow(it).boxed_local()),
         ("a held retry does not outlive its ID", late_retries::held_retry(it).boxed_local()),
     ];
-    let random =
-        vec![("random steps count each event once", random_members::run(it, seed).boxed_local())];
+    let of_verdicts = vec![
+        ("a declared letter has its original", verdicts::declared_letter(it).boxed_local()),
+        ("a handler's cancelled task is retried", verdicts::cancelled_task(it).boxed_local()),
+        ("a retry skips no deleted event", verdicts::deleted_in_a_retry(it).boxed_local()),
+        ("a restart skips no deleted event", verdicts::deleted_between_processes(it).boxed_local()),
+        ("a rewind skips no deleted event", verdicts::deleted_before_a_rewind(it).boxed_local()),
+    ];
+    let delaying = vec![
+        ("a processor that loses a race starts", verdicts::race_on_a_long_link(it).boxed_local()),
+        ("random steps count each event once", random_members::run(it, seed).boxed_local()),
+    ];
     let in_turn = async |cases: Vec<(&str, futures::future::LocalBoxFuture<'_, Result<()>>)>| {
         let mut failures = Vec::new();
-        for (case, run) in cases {
+        for (case, run) in cases.into_iter().filter(|it| it.0.contains(only)) {
             let failure = |error| format!("{} fails the case: {case}: {error:#}", library.name);
             failures.extend(run.await.err().map(failure));
         }
         failures
     };
-    let fixed = [slow, of_members, others, late, plodding].into_iter().filter(|_| has_fixed_cases);
+    let fixed = [slow, of_members, others, late, plodding, of_verdicts];
     let fixed = join_all(fixed.map(&in_turn)).await.concat();
-    // It delays every answer of the node, so it runs alone.
-    Ok([fixed, in_turn(random).await].concat())
+    // These delay every answer of the node, so each runs alone.
+    Ok([fixed, in_turn(delaying).await].concat())
 }
 
 impl Relayed<'_> {
@@ -311,7 +318,7 @@ impl Relayed<'_> {
     }
 
     /// Prepares a stream that has one event.
-    async fn job_with(&self, value: &'static str) -> Result<ProcessorJob> {
+    pub async fn job_with(&self, value: &'static str) -> Result<ProcessorJob> {
         let job = self.processors.prepare(value).await?;
         self.admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
         self.processors.append(&job, &[(0, value)]).await?;

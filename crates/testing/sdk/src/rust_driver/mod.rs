@@ -38,10 +38,9 @@ struct RustDriver {
 
 pub async fn run() -> Result<()> {
     let servers = std::env::var("KORE_SERVERS")?;
-    let mut builder = Client::builder().with_env()?;
-    if std::env::var_os("KORE_DRIVER_UNHURRIED").is_some() {
-        builder = builder.timeout(Duration::from_secs(50));
-    }
+    let seconds = std::env::var("KORE_DRIVER_TIMEOUT").map_or(Ok(5.0), |it| it.parse())?;
+    let timeout = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
+    let builder = Client::builder().timeout(timeout).with_env()?;
     let client = match builder.connect(servers.split(',')).await {
         Ok(client) => client,
         Err(error) => return respond(0, Err(error.into())),

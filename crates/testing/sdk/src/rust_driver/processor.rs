@@ -31,6 +31,13 @@ pub async fn run(client: Client, job: ProcessorJob) -> Result<(), Error> {
         if values.clone().any(|value| value == "crash") {
             std::panic::resume_unwind(Box::new("a crash"));
         }
+        if values.clone().any(|value| value == "cancelled") && attempt.number == 1 {
+            return Err(EventError::Retry("a task was cancelled".into()));
+        }
+        if values.clone().any(|value| value == "hopeless") {
+            let found = client.get(Key::new(format!("{table}.missing"), "key")).await;
+            found.map_err(|error| EventError::DeadLetter(error.to_string()))?;
+        }
         if values.clone().any(|value| value == "slow") {
             _ = client.commit(count(Batch::new(), "calls".into())).await;
             tokio::time::sleep(Duration::from_secs(2)).await;

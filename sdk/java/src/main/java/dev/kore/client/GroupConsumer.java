@@ -364,6 +364,7 @@ public final class GroupConsumer implements AutoCloseable {
 
   /** Moves on to the ends of the pages, all of whose records have been delivered. */
   private void passRemoved() {
+    ends.forEach(owned::beginDelivery);
     ends.forEach(owned::deliver);
     ends.clear();
   }
@@ -374,6 +375,9 @@ public final class GroupConsumer implements AutoCloseable {
     delivered += count;
     for (int i = 0; i < count; i++) {
       StreamRecord it = records.get(i);
+      if (i == 0 || records.get(i - 1).partition() != it.partition()) {
+        owned.beginDelivery(it.partition(), it.offset());
+      }
       if (i + 1 == count || records.get(i + 1).partition() != it.partition()) {
         owned.deliver(it.partition(), it.offset() + 1);
       }

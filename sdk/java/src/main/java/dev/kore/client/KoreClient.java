@@ -404,8 +404,9 @@ public final class KoreClient implements AutoCloseable {
       if (e.isRetryable()) {
         throw e;
       }
-      // Another member may have been first.
-      if (Metadata.stream(router, name, timeout).getRetention().getAgeMs() == defaultMs) {
+      // Another member may have been first, which no cached map is sure to show.
+      var latest = Metadata.stream(router, name, Integer.MAX_VALUE, timeout).info();
+      if (latest.getRetention().getAgeMs() == defaultMs) {
         throw NotAttemptedException.invalid(
             Reason.MALFORMED,
             "dead letters would expire after 7 days: run `kore stream alter "

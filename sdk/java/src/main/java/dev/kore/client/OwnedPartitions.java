@@ -32,6 +32,15 @@ final class OwnedPartitions {
     Start next;
     boolean isPaused;
 
+    /** Set if the group is known to have a committed offset. */
+    boolean hasOffset;
+
+    /**
+     * The oldest event, or its offset once reading has begun there. Without a committed offset, a
+     * rewind goes here.
+     */
+    Start first = Start.OLDEST;
+
     /** Set while what has been read ahead continues from {@link #next}. */
     boolean isReadAheadValid;
 
@@ -91,8 +100,8 @@ final class OwnedPartitions {
           owned.isInitialized = true;
           owned.isReadAheadValid = false;
           owned.committed = committed.getOrDefault(partition, 0L);
-          owned.next =
-              committed.containsKey(partition) ? Start.atOffset(owned.committed) : Start.OLDEST;
+          owned.hasOffset = committed.containsKey(partition);
+          owned.next = owned.hasOffset ? Start.atOffset(owned.committed) : owned.first;
           if (owned.sought != null) {
             uncommitted.remove(partition);
             deliver(partition, owned.sought);
@@ -127,6 +136,30 @@ final class OwnedPartitions {
           owned.isReadAheadValid = isWanted;
         });
     return kept;
+  }
+
+  /** Records that the application is about to be given the partition's events from the offset. */
+  void beginDelivery(int partition, long offset) {
+    Owned owned = partitions.get(partition);
+    if (owned.next == Start.OLDEST) {
+      owned.first = Start.atOffset(offset);
+      owned.next = owned.first;
+    }
+  }
+
+  /**
+   * Returns the commits that fix where the group starts, in the partitions that were read without a
+   * committed offset.
+   */
+  List<PartitionCommit> starts() {
+    var commits = new ArrayList<PartitionCommit>();
+    for (PartitionCommit commit : uncommitted.values()) {
+      Owned owned = partitions.get(commit.getPartition());
+      if (owned != null && !owned.hasOffset && owned.first != Start.OLDEST) {
+        commits.add(commit.toBuilder().setOffset(owned.first.value).build());
+      }
+    }
+    return commits;
   }
 
   /** Records that the application has been given the partition's events before the offset. */
@@ -188,7 +221,7 @@ final class OwnedPartitions {
         .toList();
   }
 
-  /** Records that a batch has committed with the result of {@link #commitsFor}. */
+  /** Records that a batch has committed with {@link #commitsFor} or {@link #starts}. */
   void markPartlyCommitted(Collection<PartitionCommit> commits) {
     for (PartitionCommit commit : commits) {
       uncommitted.computeIfPresent(
@@ -214,6 +247,7 @@ final class OwnedPartitions {
     Owned owned = partitions.get(commit.getPartition());
     if (owned != null && owned.generation == commit.getGeneration()) {
       owned.committed = commit.getOffset();
+      owned.hasOffset = true;
     }
   }
 

@@ -36,7 +36,7 @@ final class Processor {
           Reason.TOO_OLD);
 
   /** The group's offsets or owners are not as this member knew them. */
-  private static final Set<Reason> OVERTAKEN =
+  static final Set<Reason> OVERTAKEN =
       Set.of(Reason.FENCED, Reason.UNKNOWN_MEMBER, Reason.OFFSET_MOVED);
 
   /**
@@ -105,6 +105,11 @@ final class Processor {
    * left uncommitted.
    */
   private void process(List<StreamRecord> records) throws InterruptedException {
+    // Without a committed offset, the next owner would not notice if retention took these events.
+    List<PartitionCommit> starts = consumer.owned.starts();
+    if (!starts.isEmpty()) {
+      commit(new Batch(), starts);
+    }
     // An event that has failed before is the first of its partition, and is tried first, by itself.
     var runs = new ArrayDeque<List<StreamRecord>>();
     var rest = new ArrayList<StreamRecord>();
@@ -159,9 +164,7 @@ final class Processor {
           Reason.MALFORMED, "a handler's batch must have no request ID");
     }
     try {
-      Collection<PartitionCommit> commits = consumer.owned.commitsFor(records);
-      consumer.commit(batch, commits);
-      consumer.owned.markPartlyCommitted(commits);
+      commit(batch, consumer.owned.commitsFor(records));
     } catch (KoreException e) {
       if (OVERTAKEN.contains(e.reason())) {
         throw e;
@@ -174,6 +177,11 @@ final class Processor {
       warn(records.get(0), "made a dead letter", declared);
     }
     return null;
+  }
+
+  private void commit(Batch batch, Collection<PartitionCommit> commits) {
+    consumer.commit(batch, commits);
+    consumer.owned.markPartlyCommitted(commits);
   }
 
   private void scheduleRetry(StreamRecord record, Exception cause) {
@@ -226,12 +234,15 @@ final class Processor {
     while (failure instanceof CompletionException || failure instanceof ExecutionException) {
       failure = failure.getCause();
     }
-    if (failure instanceof KoreException e
-        && (e instanceof AbortedException
-            ? e.reason() == Reason.DROPPED
-            : !e.isRetryable() && !OF_AN_ATTEMPT.contains(e.reason()))) {
+    if (failure instanceof KoreException e && isFatal(e)) {
       throw e;
     }
+  }
+
+  static boolean isFatal(KoreException e) {
+    return e instanceof AbortedException
+        ? e.reason() == Reason.DROPPED
+        : !e.isRetryable() && !OF_AN_ATTEMPT.contains(e.reason());
   }
 
   private void warn(StreamRecord record, String what, Exception cause) {

@@ -146,21 +146,31 @@ class VectorsTest {
     }
   }
 
+  private static Receipt outcome(CallResponse response) {
+    if (response.hasNotAttempted()) {
+      throw NotAttemptedException.from(response.getNotAttempted());
+    }
+    if (response.hasUnknown()) {
+      throw new UnknownOutcomeException(Call.reasonOf(response.getUnknown()), null, "");
+    }
+    return BatchCall.outcome(response, dev.kore.proto.v1.Batch.getDefaultInstance(), null);
+  }
+
+  @Test
+  void verdicts() {
+    for (JsonObject it : section("verdicts")) {
+      var e = assertThrows(KoreException.class, () -> outcome(response(it)));
+      String otherwise = Processor.OVERTAKEN.contains(e.reason()) ? "rewind" : "retry";
+      assertEquals(
+          it.get("verdict").getAsString(), Processor.isFatal(e) ? "stop" : otherwise, e.toString());
+    }
+  }
+
   @Test
   void responses() throws IOException {
     for (JsonObject it : section("responses")) {
-      CallResponse response = response(it);
       try {
-        if (response.hasNotAttempted()) {
-          throw NotAttemptedException.from(response.getNotAttempted());
-        }
-        if (response.hasUnknown()) {
-          throw new UnknownOutcomeException(Call.reasonOf(response.getUnknown()), null, "");
-        }
-        assertJson(
-            it.get("ok"),
-            Values.of(
-                BatchCall.outcome(response, dev.kore.proto.v1.Batch.getDefaultInstance(), null)));
+        assertJson(it.get("ok"), Values.of(outcome(response(it))));
       } catch (KoreException e) {
         // The contract gives this reason no index, though the library has one.
         assertJson(

@@ -25,8 +25,12 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,10 +55,9 @@ public final class Driver {
   public static void main(String[] arguments) throws IOException {
     Driver driver;
     try {
-      var config = ClientConfig.fromEnvironment();
-      if (System.getenv("KORE_DRIVER_UNHURRIED") != null) {
-        config.timeout(Duration.ofSeconds(50));
-      }
+      String timeout = System.getenv().getOrDefault("KORE_DRIVER_TIMEOUT", "5");
+      long seconds = (long) Double.parseDouble(timeout);
+      var config = ClientConfig.fromEnvironment().timeout(Duration.ofSeconds(seconds));
       driver = new Driver(KoreClient.connect(config));
     } catch (RuntimeException e) {
       respond(0, "error", Values.of(e));
@@ -256,6 +259,18 @@ public final class Driver {
             if (it.event().text().equals("crash")) {
               throw new StackOverflowError();
             }
+            if (it.event().text().equals("cancelled") && it.attempt() == 1) {
+              throw new CancellationException();
+            }
+            if (it.event().text().equals("hopeless")) {
+              try {
+                client.get(Key.of(table + ".missing", "key"));
+              } catch (RuntimeException e) {
+                var declared = new Handler.DeadLetterException("its table is missing");
+                declared.initCause(e);
+                throw declared;
+              }
+            }
             if (it.event().text().equals("named")) {
               batch.withId(RequestId.undated("named", Duration.ofMinutes(10)));
             }
@@ -291,12 +306,28 @@ public final class Driver {
     GroupConfig config = member(request).instance("only");
     try {
       client.process(
-          config, policy.withBackoff(Duration.ofMillis(100), Duration.ofMillis(200)), handler);
+          config,
+          policy.withBackoff(Duration.ofMillis(100), Duration.ofMillis(200)),
+          overwriting(handler));
     } catch (InterruptedException stopped) {
       // Only the handler interrupts this thread.
     } catch (StackOverflowError crash) {
       Runtime.getRuntime().halt(1);
     }
+  }
+
+  private static Handler overwriting(Handler handler) {
+    return records -> {
+      try {
+        return handler.handle(records);
+      } finally {
+        for (var it : records) {
+          var fields = new ArrayList<>(Arrays.asList(it.event().key(), it.event().value()));
+          it.event().headers().forEach(header -> fields.add(header.value()));
+          fields.stream().filter(Objects::nonNull).forEach(bytes -> Arrays.fill(bytes, (byte) 0));
+        }
+      }
+    };
   }
 
   private Object open(String name, AutoCloseable reader) {
