@@ -157,7 +157,7 @@ test("a handler that returns no batch stops its processor, and no event is passe
     client.process({ group: name, stream: name, deadLetters }, () => undefined as never),
     /must return a Batch/,
   );
-  assert.equal((await client.committedOffsets(name, name)).size, 0);
+  assert.deepEqual([...(await client.committedOffsets(name, name)).values()], [0n]);
 });
 
 test("a handler's changes to an event's bytes reach no retry and no dead letter", async () => {
