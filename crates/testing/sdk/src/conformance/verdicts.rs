@@ -44,7 +44,7 @@ pub async fn cancelled_task(lab: &Relayed<'_>) -> Result<()> {
 
 /// The group's first event is deleted while it is retried. A library that still has it may process it.
 pub async fn deleted_in_a_retry(lab: &Relayed<'_>) -> Result<()> {
-    let (job, admin) = (lab.processors.prepare("retried.deleted").await?, lab.admin);
+    let (job, admin) = (lab.processors.prepare("outwaited").await?, lab.admin);
     admin.create_stream(&*job.stream, Some(1), Retention::default()).await?;
     admin.put(Key::new(&*job.table, "waits"), "no number").await?;
     lab.processors.append(&job, &[(0, "waits"), (0, "later")]).await?;
@@ -67,7 +67,7 @@ pub async fn deleted_in_a_retry(lab: &Relayed<'_>) -> Result<()> {
 
 /// The group's first event is deleted after a process has tried it, and before the next starts.
 pub async fn deleted_between_processes(lab: &Relayed<'_>) -> Result<()> {
-    let job = lab.job_with("restarted.deleted").await?;
+    let job = lab.job_with("restarted").await?;
     let has_tried = async || Ok(counter(lab.admin, &job.table, "outage").await? > 0);
     let failing = ProcessorJob { has_outage: true, ..job.clone() };
     lab.processors.run(&failing, until("it has tried", has_tried)).await?.context("it crashed")?;
@@ -82,7 +82,7 @@ pub async fn deleted_between_processes(lab: &Relayed<'_>) -> Result<()> {
 
 /// A group's first events are deleted after their batch has aborted.
 pub async fn deleted_before_a_rewind(lab: &Relayed<'_>) -> Result<()> {
-    let it = Members::after_abort(lab, "rewound.deleted").await?;
+    let it = Members::after_abort(lab, "trimmed").await?;
     delete_before(lab, &it.stream, 5).await?;
     until("the poll fails", async || {
         match it.driver.ask::<Polled>(Op::Poll { reader: "a".into(), wait_ms: 100 }).await? {
