@@ -114,7 +114,7 @@ impl<H: BrokerBackend> Broker<H> {
         }
     }
 
-    async fn earliest(&self, topic_partition: &TopicPartition) -> Result<Offset, Code> {
+    pub(crate) async fn earliest(&self, topic_partition: &TopicPartition) -> Result<Offset, Code> {
         self.backend.catch_up(topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)?;
         self.backend.earliest(topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)
     }

@@ -11,6 +11,7 @@
 
 mod client_kind;
 mod describe;
+mod forgotten;
 mod placement;
 mod produced_batch;
 mod producer_id;
@@ -33,7 +34,7 @@ use kafka_protocol::messages::produce_response::*;
 use kore_control::{ClusterMap, Right};
 use kore_model::{
     Append, Batch, Bundle, BundleAppend, Offset, Request, Response, StreamId, StreamPartition,
-    limits,
+    Timestamp, limits,
 };
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
@@ -142,6 +143,8 @@ struct AppendAttempt<'a> {
     is_pipelined: bool,
     timeout: Duration,
     bundle: Option<Bundle>,
+    /// The greatest timestamp that its records came with.
+    newest: Option<Timestamp>,
 }
 
 impl AppendAttempt<'_> {
@@ -258,6 +261,7 @@ impl<H: BrokerBackend> Broker<H> {
             submitted,
             is_pipelined: true,
             bundle: None,
+            newest: None,
             timeout,
         };
         let mut prior = PriorSequence::Unknown;
@@ -318,6 +322,7 @@ impl<H: BrokerBackend> Broker<H> {
             return Err(Code::NotLeaderOrFollower.into());
         }
         let (mut unpacked, _permit) = self.unpack(&produced, &connection.unpacking).await?;
+        attempt.newest = unpacked.events.iter().filter_map(|it| it.created).max();
         if topic.has_log_append_time() {
             // An event with no time of its own has that of its commit.
             unpacked.events.iter_mut().for_each(|it| it.created = None);

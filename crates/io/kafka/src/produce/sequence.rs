@@ -38,7 +38,7 @@ use crate::{Broker, BrokerBackend, TopicPartition};
 /// How long an idle producer is remembered, as in Kafka.
 pub const PRODUCER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// No row of a producer younger than this can have expired.
-const NO_EXPIRY_BEFORE_AGE: Duration = Duration::from_secs(23 * 3600);
+pub const NO_EXPIRY_BEFORE_AGE: Duration = Duration::from_secs(23 * 3600);
 /// How long a connection trusts its memory of the row. After that it reads the row again, because a
 /// batch that found the row expired would abort, and use up its request ID.
 const PRIOR_SEQUENCE_TTL: Duration = Duration::from_secs(3600);
@@ -324,6 +324,15 @@ impl<H: BrokerBackend> Broker<H> {
         // A retry of records that are stored must not be told that they were refused.
         if check != SequenceCheck::Duplicate {
             self.check_new_records(topic_partition, &batch).await?;
+        }
+        if let (None, Some(newest)) = (state, attempt.newest) {
+            Box::pin(self.check_not_forgotten(
+                topic_partition,
+                sequence.producer,
+                newest,
+                &batch.events,
+            ))
+            .await?;
         }
         if check == SequenceCheck::Early {
             let may_have_had_row = state.is_none()

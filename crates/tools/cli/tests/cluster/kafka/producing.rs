@@ -255,12 +255,48 @@ async fn a_retry_from_before_cluster_version_3_gets_its_offset() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 2314")]
 async fn a_retry_by_a_producer_whose_row_has_expired_is_not_appended_again() {
     let (kore, mut wire) = with_an_old_row().await;
     kore.client.commit(Batch::new().delete(producer_row(&kore, ""))).await.unwrap();
-    _ = insist(&mut wire, ten(10)).await;
-    assert_eq!(kore.end(0).await, Offset(20), "known issue 2314");
+    for retry in [ten(10), ten(0)] {
+        until("its outcome is unknown", async || {
+            wire.produce(0, retry.clone()).await == Err(Code::RequestTimedOut)
+        })
+        .await;
+    }
+    assert_eq!(kore.end(0).await, Offset(20));
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(insist(&mut wire, ten(20)).await, Ok(20), "new records with old times are taken");
+}
+
+/// Stores a record batch with this timestamp, deletes its events and its producer's row, and retries it.
+async fn retry_with_nothing_left(time: u64) -> Result<i64, Code> {
+    let id_window = Some(Duration::from_secs(2));
+    let kore = Kore::start_with(Options { id_window, ..Kore::options(1) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(insist(&mut wire, ten_at(0, time)).await, Ok(0));
+    kore.client.commit(Batch::new().delete(producer_row(&kore, ""))).await.unwrap();
+    kore.run(&format!("stream trim {STREAM} --partition 0 --before 10 --yes")).text();
+    let mut answer = Ok(0);
+    until("its request ID has expired", async || {
+        answer = wire.produce(0, ten_at(0, time)).await;
+        ![Ok(0), Err(Code::NotLeaderOrFollower)].contains(&answer)
+    })
+    .await;
+    answer
+}
+
+#[tokio::test]
+async fn a_forgotten_producers_records_from_its_own_time_are_not_appended_if_no_event_can_show() {
+    let began = 1000 * (PRODUCER as u64 >> 32);
+    assert_eq!(retry_with_nothing_left(began + 1).await, Err(Code::RequestTimedOut));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 2314")]
+async fn a_forgotten_retry_whose_records_are_deleted_and_older_than_their_producer_is_not_appended()
+{
+    assert_ne!(retry_with_nothing_left(LONG_AGO).await, Ok(10), "known issue 2314");
 }
 
 /// Its row lists nothing before the gap, as if that were from before cluster version 3.
