@@ -3,6 +3,8 @@
 **A chosen ID carries `first_sent` and `keep`. Its partition remembers it until their sum, and then calls it too old. Nothing else judges its age.
 A caller that cannot store the date must ask for an undated ID by name.**
 
+[forgotten-ids](forgotten-ids.md) has replaced its cases for replays, set-backs, late rows and orders.
+
 ## The problem
 
 A chosen ID had no date, so a forgotten one looked new. Each fix guessed the age in another place: a date on every copy, a second clock in five libraries, margins of 2 minutes and of 10 seconds,

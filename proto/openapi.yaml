@@ -31,7 +31,7 @@ paths:
           schema: { type: string, format: date-time }
         - name: Idempotency-Keep
           in: header
-          description: How long the key is remembered from its first send. Without Idempotency-First-Sent it must be given, and be at least 10m, and a retry after that time is applied again.
+          description: How long the key is remembered from its first send. Without Idempotency-First-Sent it must be given, and be at least 10m, and a retry after that time is applied again. If it is left out, a batch is refused when one with its first send may have been forgotten.
           schema: { type: string, default: 24h }
         - name: Kore-Request-Id
           in: header

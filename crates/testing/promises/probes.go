@@ -92,7 +92,7 @@ func (c *Client) askWeb(path string, parts []object, headers ...string) (answer 
 // commitOverWeb sends a batch again for as long as a fault may be what stops it.
 func (l *Load) commitOverWeb(id string, parts []object, headers ...string) webAnswer {
 	for {
-		answer := l.askWeb("batch", parts, append(headers, "Idempotency-First-Sent", firstSent(), "Idempotency-Key", id)...)
+		answer := l.askWeb("batch", parts, append(headers, "Idempotency-First-Sent", firstSent(), "Idempotency-Keep", "24h", "Idempotency-Key", id)...)
 		isPassing := slices.Contains([]int{0, 429, 503, 504, 507}, answer.Status) && answer.Reason != "stream_full"
 		if !isPassing || !rest(l.writing, 100*time.Millisecond) {
 			return answer
@@ -119,14 +119,14 @@ func (l *Load) probeQuota() {
 				return
 			}
 			id = stream + padding(8)
-			if answer = l.askWeb("batch", appending(), "Idempotency-First-Sent", firstSent(), "Idempotency-Key", id); answer.Status == 200 {
+			if answer = l.askWeb("batch", appending(), "Idempotency-First-Sent", firstSent(), "Idempotency-Keep", "24h", "Idempotency-Key", id); answer.Status == 200 {
 				taken += eventBytes
 			}
 		}
 		l.h.expect("quota-error", answer.Status == 507 && answer.Outcome == "not_attempted" && strings.Contains(answer.Text, stream), "%+v", answer)
-		outcome := l.askWeb("batch/outcome", nil, "Idempotency-First-Sent", firstSent(), "Idempotency-Key", id)
+		outcome := l.askWeb("batch/outcome", nil, "Idempotency-First-Sent", firstSent(), "Idempotency-Keep", "24h", "Idempotency-Key", id)
 		l.h.expect("quota-outcome", outcome.Status != 200 && outcome.Status != 409, "a batch that a full stream refused has the outcome %s", outcome.Text)
-		retry := l.askWeb("batch", first, "Idempotency-First-Sent", firstSent(), "Idempotency-Key", stream)
+		retry := l.askWeb("batch", first, "Idempotency-First-Sent", firstSent(), "Idempotency-Keep", "24h", "Idempotency-Key", stream)
 		l.h.expect("quota-outcome", retry.Reason != "stream_full", "the retry of a committed batch got %s", retry.Text)
 		if page := l.askWeb("streams/"+stream+"/partitions/0/events?from=oldest&limit=1", nil); len(page.Events) > 0 {
 			l.h.expect("quota-deletes", page.Events[0].Offset == 0, "the full stream %s begins at %d", stream, page.Events[0].Offset)
@@ -148,7 +148,7 @@ func (l *Load) probeTraces() {
 		if l.commitOverWeb(stream, parts, "traceparent", trace("a")).Status != 200 {
 			return
 		}
-		retry := l.askWeb("batch", parts, "Idempotency-First-Sent", firstSent(), "Idempotency-Key", stream, "traceparent", pick([]string{trace("c"), "invalid"}))
+		retry := l.askWeb("batch", parts, "Idempotency-First-Sent", firstSent(), "Idempotency-Keep", "24h", "Idempotency-Key", stream, "traceparent", pick([]string{trace("c"), "invalid"}))
 		l.h.expect("trace", !slices.Contains([]int{400, 409, 422}, retry.Status), "a retry with another trace got %s", retry.Text)
 
 		// A replica may lag, and then has none of the batch's events.

@@ -159,6 +159,34 @@ func (m *Nemesis) forgetValues() {
 	})
 }
 
+// forgetIDs retries payments whose IDs have expired, are undated, or have been given up. No other ID is kept for that long.
+func (m *Nemesis) forgetIDs() {
+	m.withTable(func(table string) {
+		sent := time.Now().UTC().Format(time.RFC3339Nano)
+		pay := func(name string, headers ...string) webAnswer {
+			parts := []object{{"add": object{"table": table, "key": name, "delta": 1}}}
+			return m.askWeb("batch", parts, append(headers, "Idempotency-Key", table+name)...)
+		}
+		ids := map[string][]string{
+			"brief":   {"Idempotency-First-Sent", sent, "Idempotency-Keep", "2s"},
+			"long":    {"Idempotency-First-Sent", sent, "Idempotency-Keep", "90d"},
+			"undated": {"Idempotency-Keep", "1h"},
+		}
+		for name, headers := range ids {
+			pay(name, headers...)
+		}
+		m.command("cluster", "forget", "ids", "--kept-longer-than=30d", "--yes")
+		m.meddle()
+		m.wait(3, 4)
+		pay("brief", "Idempotency-First-Sent", sent)
+		for name, headers := range ids {
+			retry := pay(name, headers...)
+			get := m.askWeb("tables/"+table+"/keys/"+name, nil)
+			m.h.expect("forgotten-ids", get.Status != 200 || get.Value == "1", "the payment %s got %s, and left %s", name, retry.Text, get.Text)
+		}
+	})
+}
+
 // setTimerForFence puts a key that falls due after the promotion. It returns the check of the fenced cluster.
 func (m *Nemesis) setTimerForFence() (check func()) {
 	const ttl = 15 * second

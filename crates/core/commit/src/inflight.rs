@@ -659,11 +659,18 @@ pub(crate) fn redirect_to_home(home: RaftGroupId) -> Response {
     Response::NotAttempted(NotAttempted::not_leader(home, None))
 }
 
-pub(crate) fn response_to_duplicate(duplicate: Duplicate) -> Response {
+/// The response to a request whose ID stops it from running.
+pub fn response_to_duplicate(duplicate: Duplicate) -> Response {
     match duplicate {
         Duplicate::Final(outcome) => Response::Replayed(outcome),
         Duplicate::Reused => Response::NotAttempted(Invalid::IdReused.into()),
         Duplicate::FromFuture => Response::NotAttempted(Invalid::IdFromFuture.into()),
         Duplicate::TooOld => Response::Unknown(UnknownOutcome::TooOld),
+        Duplicate::KeepUnstated => {
+            let why = "a batch with this first send may have run, and have been kept for less than the \
+                       default of a day: send the Idempotency-Keep that the batch first had, or `24h` \
+                       if it had none";
+            Response::NotAttempted(Invalid::Malformed(why.into()).into())
+        }
     }
 }

@@ -40,6 +40,7 @@ mod session;
 mod watermarks;
 
 pub use host::{CommandKind, Delivery, TimeCheck, TxnAction, TxnContext, TxnHost, Writer};
+pub use inflight::response_to_duplicate;
 pub use leader::TxnLeader;
 pub use letter::LETTER_PAYLOAD_MAX;
 pub use message::{DecideHead, Message};

@@ -50,10 +50,10 @@ impl<C> BatchRing<C> {
     }
 
     /// A copy of the batch with this ID. All copies have the same digest and fingerprint. But only those with the same
-    /// end may share an attempt, because the end decides whether it runs.
+    /// dates may share an attempt, because those decide whether it runs.
     #[inline]
     pub fn find_copy(&self, id: &RequestIdPart) -> Option<Slot> {
-        let identity = |id: &RequestIdPart| (id.digest, id.fingerprint, id.lifetime.end());
+        let identity = |id: &RequestIdPart| (id.digest, id.fingerprint, id.lifetime.dates());
         let is_copy = |&slot: &Slot| self[slot].plan.id().map(identity) == Some(identity(id));
         self.by_id.find(hash(id), is_copy).copied()
     }

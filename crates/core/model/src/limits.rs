@@ -81,6 +81,10 @@ pub const COPY_DELAY: Duration = Duration::from_secs(120);
 /// The shortest time to keep an undated ID. A call resends its batch for at most half of that time.
 /// The other half covers [`COPY_DELAY`], and a node that holds the last copy for [`TIMEOUT`].
 pub const UNDATED_KEEP_MIN: Duration = Duration::from_secs(600);
+/// The time to keep an ID whose caller has left it out: a day. The last millisecond marks it as such on
+/// every route. The caller may have given a shorter time before, so the ID does not run if one with its
+/// first send may have been forgotten.
+pub const KEEP_UNSTATED: Duration = Duration::from_millis(24 * 3_600_000 + 1);
 /// How far a first send may be ahead of cluster time. A fast clock only keeps its IDs for longer, so
 /// this is generous. It catches a wrong unit or year.
 pub const FIRST_SEND_AHEAD_MAX: Duration = Duration::from_secs(24 * 3600);

@@ -24,12 +24,11 @@ use crate::checkpoint_segments::{BlockSizes, SegmentId};
 use crate::codec::{Codec, Reader};
 use crate::entry::MALFORMED;
 use crate::event_ages::EventAging;
-use crate::first_sends::FirstSends;
 use crate::intent::Intent;
 use crate::intent_ring::Intents;
 use crate::locks::{Lock, LockMode, LockTarget};
 use crate::record_ring::Records;
-use crate::request_ids::{OutcomeRun, RequestIdDelta};
+use crate::request_ids::{FirstSends, ForgottenIds, IdRule, OutcomeRun, RequestIdDelta};
 use crate::table::{Expiry, RowRef, RowRun, Table, TableDelta};
 use crate::time::Timeline;
 use crate::{
@@ -92,6 +91,8 @@ pub(crate) enum Item<'a> {
     Rows(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// A [packed](OutcomeRun::pack) run of request IDs.
     Outcomes(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// It takes the place of [`Self::IdsGivenUp`] and [`Self::FirstSends`].
+    ForgottenIds(ForgottenIds),
 }
 
 /// The block as cluster version 2 would have written it, for tests of the code that reads those.
@@ -325,11 +326,16 @@ impl RaftGroupState {
         if !self.reservations.0.is_empty() {
             slice.push(&Item::Reservations(self.reservations.clone()));
         }
-        if let Some(over) = self.request_ids.given_up_over {
-            slice.push(&Item::IdsGivenUp(over));
-        }
-        if self.request_ids.first_sends != FirstSends::default() {
-            slice.push(&Item::FirstSends(self.request_ids.first_sends));
+        match &self.request_ids.rule {
+            IdRule::Current(forgotten) => _ = slice.push(&Item::ForgottenIds(forgotten.clone())),
+            IdRule::Legacy(legacy) => {
+                if let Some(over) = legacy.given_up_over {
+                    slice.push(&Item::IdsGivenUp(over));
+                }
+                if legacy.first_sends != FirstSends::default() {
+                    slice.push(&Item::FirstSends(legacy.first_sends));
+                }
+            }
         }
         if self.event_aging != EventAging::default() {
             slice.push(&Item::EventAging(self.event_aging.clone()));
@@ -438,8 +444,13 @@ impl CheckpointLoader {
                 Item::FormerHistory(history) => self.former_history = history.into(),
                 Item::Reservations(all) => self.reservations = all,
                 Item::Timeline(timeline) => self.state.timeline = Some(timeline),
-                Item::IdsGivenUp(over) => self.state.request_ids.given_up_over = Some(over),
-                Item::FirstSends(it) => self.state.request_ids.first_sends = it,
+                Item::IdsGivenUp(over) => {
+                    state.request_ids.legacy_mut().ok_or(MALFORMED)?.given_up_over = Some(over)
+                }
+                Item::FirstSends(it) => {
+                    state.request_ids.legacy_mut().ok_or(MALFORMED)?.first_sends = it
+                }
+                Item::ForgottenIds(it) => state.request_ids.rule = IdRule::Current(it),
                 Item::EventAging(aging) => self.state.event_aging = aging,
                 Item::EarlyDates(dates) => self.state.event_aging.early = dates,
                 Item::Starts(starts) => self.state.starts = Some(starts),

@@ -17,6 +17,9 @@ use crate::{
 
 /// The time bounds have a fixed size, so that they can be filled in last.
 const TIME_BOUNDS_BYTES: usize = 16;
+/// This bit of the earliest time is set in the entries of cluster version 9 and later. A log changes the
+/// rules by which it applies entries at the first such entry, so all replicas do at the same one.
+const SINCE_VERSION_9: u64 = 1 << 63;
 /// Enough for a typical rare command.
 const COMMAND_BYTES: usize = 64;
 pub(crate) const MALFORMED: postcard::Error = postcard::Error::DeserializeBadEncoding;
@@ -63,7 +66,7 @@ impl EntryBuilder {
 
     /// Fills in the time bounds, and returns the encoded entry.
     pub fn finish(mut self, TimeBounds { earliest, latest }: TimeBounds) -> Vec<u8> {
-        let time_bounds = u128::from(latest.0) << 64 | u128::from(earliest.0);
+        let time_bounds = u128::from(latest.0) << 64 | u128::from(earliest.0 | SINCE_VERSION_9);
         self.0[..TIME_BOUNDS_BYTES].copy_from_slice(&time_bounds.to_le_bytes());
         self.0
     }
@@ -175,9 +178,11 @@ impl RaftGroupState {
         let (time_bounds, rest) =
             entry.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         let time_bounds = u128::from_le_bytes(*time_bounds);
-        let (earliest, latest) =
-            (Timestamp(time_bounds as u64), Timestamp((time_bounds >> 64) as u64));
-        let earliest = earliest.max(self.time_bounds.earliest);
+        let (earliest, latest) = (time_bounds as u64, Timestamp((time_bounds >> 64) as u64));
+        if earliest & SINCE_VERSION_9 != 0 {
+            self.request_ids.leave_legacy_rule(self.time_bounds.latest);
+        }
+        let earliest = Timestamp(earliest & !SINCE_VERSION_9).max(self.time_bounds.earliest);
         self.time_bounds = TimeBounds { earliest, latest: latest.max(earliest) };
         self.apply_empty(term);
         self.digest_basis();

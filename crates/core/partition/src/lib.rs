@@ -24,7 +24,6 @@ mod event_ages;
 mod event_sizes;
 mod expiry;
 mod fence;
-mod first_sends;
 mod flat;
 mod hash_index;
 mod home;

@@ -190,7 +190,7 @@ impl RaftGroupState {
     }
 
     /// Why a batch with this request ID must not run, if there is a reason. The answer stays true,
-    /// so even a stale replica may give it. A chosen ID with a later date has none until it is logged.
+    /// so even a stale replica may give it. A chosen ID with new dates has none until it is logged.
     pub fn duplicate(&self, id: &RequestIdPart) -> Option<Duplicate> {
         self.stored_duplicate(id).filter(|duplicate| {
             self.is_settled(id, duplicate) && self.request_ids.lasts(id, duplicate)
@@ -206,14 +206,13 @@ impl RaftGroupState {
     /// Like [`Self::stored_duplicate`], for the ID of a command that is being applied.
     #[inline(always)]
     pub(crate) fn judge_id(&mut self, id: &RequestIdPart) -> Option<Duplicate> {
-        self.request_ids.note(id, self.time());
-        self.stored_duplicate(id)
+        self.request_ids.judge(id, self.time(), self.highest_time())
     }
 
     /// Whether a caller may be told this. "Too old" says that the batch will not commit now, which
     /// is not known while a copy that voted in time holds the ID's lock.
     pub(crate) fn is_settled(&self, id: &RequestIdPart, duplicate: &Duplicate) -> bool {
-        *duplicate != Duplicate::TooOld || !self.is_deciding(id)
+        !matches!(duplicate, Duplicate::TooOld | Duplicate::KeepUnstated) || !self.is_deciding(id)
     }
 
     pub(crate) fn remember(&mut self, id: &RequestIdPart, outcome: &FinalOutcome) {

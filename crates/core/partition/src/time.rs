@@ -200,7 +200,7 @@ impl RaftGroupState {
         date + age_max < CopyDate::new(epoch, earliest)
             || date > CopyDate::new(epoch, latest) + limits::DATE_TOLERANCE
             // An ID that is given up outlasts only the copies that have its call's first date.
-            || date.has_moved_on() && self.request_ids.may_be_given_up(keep)
+            || date.has_moved_on() && self.request_ids.legacy().is_some_and(|it| it.may_be_given_up(keep))
     }
 
     pub(crate) fn leap(&mut self, leap: Leap, out: &mut Outputs) {
@@ -270,9 +270,9 @@ impl RaftGroupState {
         // An intent that came before a row's expiry must still have come before it.
         self.intents.values_mut().for_each(|intent| intent.since = intent.since.moved(set_ms));
         let highest = self.highest_time();
-        if set_ms < 0 {
-            let by = Duration::from_millis(set_ms.unsigned_abs()).max(self.time() - time.earliest);
-            self.request_ids.first_sends.set_back(by);
+        let by = Duration::from_millis(set_ms.unsigned_abs()).max(self.time() - time.earliest);
+        if let Some(legacy) = self.request_ids.legacy_mut().filter(|_| set_ms < 0) {
+            legacy.set_back(by);
         }
         let timeline = self.timeline.get_or_insert_default();
         timeline.basis = basis;

@@ -281,6 +281,10 @@ proptest! {
                     let date = CopyDate::new(0, now.moved(-60_001));
                     (u128::MAX / 2 + u128::from(sequence), IdLifetime::Dated { keep: minutes(1 + number), date })
                 }
+                1 => {
+                    let first_sent = now.moved(60_000 * (sequence as i64 % 3 - 1));
+                    (u128::MAX - u128::from(sequence % 5), IdLifetime::FirstSent { first_sent, keep: minutes(1 + number) })
+                }
                 0..3 => (u128::MAX - u128::from(sequence % 20), IdLifetime::Chosen { keep: minutes(1 + number) }),
                 _ => (sequence.into(), IdLifetime::Generated { created: now }),
             };

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use kore_commit::BatchPlan;
-use kore_model::{Instant, Layout, LogIndex, NotAttempted, Offset, Response, UnknownOutcome};
+use kore_model::{Instant, Layout, LogIndex, NotAttempted, Offset, Response};
 use kore_partition::{ApplyPosition, Duplicate, LocalRead, RaftGroupState, ReadTime, epoch, rare};
 
 use super::leader_state::BUSY;
@@ -243,12 +243,7 @@ impl ReadQueue {
 
 /// The response to an inspection that found this under its request ID.
 fn inspection(stored: Option<Duplicate>) -> Response {
-    match stored {
-        None => Response::NoOutcome,
-        Some(Duplicate::Final(outcome)) => Response::Replayed(outcome),
-        Some(Duplicate::TooOld) => Response::Unknown(UnknownOutcome::TooOld),
-        Some(other) => unreachable!("an inspection matches any batch, and runs none: {other:?}"),
-    }
+    stored.map_or(Response::NoOutcome, kore_commit::response_to_duplicate)
 }
 
 #[cfg(test)]

@@ -118,6 +118,7 @@ impl Regrouped {
     fn absorb_request_ids(&mut self, source: &RaftGroupState) -> Result<(), RegroupError> {
         // A cluster from before partitions shared groups has digests that do not name theirs.
         let only = (source.partitions().count() == 1).then(|| source.id.first_partition());
+        self.state.request_ids.absorb_forgotten(&source.request_ids, source.time_bounds.latest);
         for change in source.request_ids.unsaved() {
             let RequestIdDelta::Outcomes(mut run) = change else {
                 unreachable!("it has no checkpoint")
@@ -132,10 +133,6 @@ impl Regrouped {
             }
             self.state.request_ids.load(RequestIdDelta::Outcomes(run), None);
         }
-        let ours = &mut self.state.request_ids.given_up_over;
-        *ours = source.request_ids.given_up_over.into_iter().chain(*ours).min();
-        let ours = &mut self.state.request_ids.first_sends;
-        *ours = ours.merge(source.request_ids.first_sends);
         Ok(())
     }
 

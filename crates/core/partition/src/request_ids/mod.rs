@@ -1,9 +1,8 @@
 //! The final outcomes of recent request IDs, which make retries idempotent.
 //!
 //! A generated ID is forgotten only when the log's time is a whole window past the ID's creation.
-//! From then on it is too old to run. So it is never applied twice, whatever the clocks do. The same
-//! holds for a chosen ID, from its first send and its time to keep. Only an undated one is new again
-//! once it is forgotten.
+//! From then on it is too old to run. So it is never applied twice, whatever the clocks do. A chosen ID
+//! has [a rule of its own](dated) to the same end. Only an undated one is new again once it is forgotten.
 //!
 //! A hot Raft group remembers millions of IDs. They are kept in time buckets that expire as a
 //! whole, and a generated ID's creation time determines its bucket. So there is no single large
@@ -11,6 +10,12 @@
 //! cache.
 
 mod buckets;
+mod dated;
+mod dates;
+mod forgotten;
+mod legacy;
+#[cfg(test)]
+mod model;
 mod saving;
 
 use std::collections::BTreeSet;
@@ -24,9 +29,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::buckets::Buckets;
+use self::dates::{DateRange, RowDates};
+pub(crate) use self::forgotten::ForgottenIds;
+pub(crate) use self::legacy::FirstSends;
+use self::legacy::LegacyRule;
 use self::saving::SegmentContents;
 pub(crate) use self::saving::{OutcomeRun, RequestIdDelta};
-use crate::first_sends::FirstSends;
 use crate::hash_index::{HashIndex, KeyHash, ProbeAddress};
 use crate::prefetch::prefetch_bytes;
 use crate::{IdLifetime, RequestIdPart, TimeBounds};
@@ -46,6 +54,16 @@ pub enum Duplicate {
     TooOld,
     /// The ID's date is in the future, so it was only looked up, and it has no outcome.
     FromFuture,
+    /// The ID has [no time to keep of its own](limits::KEEP_UNSTATED), and may have been forgotten
+    /// after a shorter one.
+    KeepUnstated,
+}
+
+/// The rule by which dated IDs are judged. It changes with the log's first entry of cluster version 9.
+#[derive(Clone, Debug, Hash)]
+pub(crate) enum IdRule {
+    Legacy(LegacyRule),
+    Current(ForgottenIds),
 }
 
 /// The request IDs that a Raft group remembers, with their outcomes.
@@ -68,9 +86,7 @@ pub(crate) struct RequestIds {
     /// The buckets whose `until` a leap has moved since the last checkpoint.
     moved: BTreeSet<BucketKey>,
     segments: SegmentContents,
-    /// The least `kept_longer_than` of the orders to give up IDs.
-    pub given_up_over: Option<Duration>,
-    pub first_sends: FirstSends,
+    pub rule: IdRule,
 }
 
 type Digest = [u8; 16];
@@ -108,6 +124,7 @@ pub(crate) struct StoredOutcome {
     pub digest: Digest,
     #[serde(with = "serde_bytes")]
     fingerprint: Fingerprint,
+    /// It follows the row's [`RowDates`], if it has them.
     outcome: PackedOutcome,
 }
 
@@ -125,26 +142,33 @@ impl StoredOutcome {
     #[cold]
     fn duplicate(&self, id: &RequestIdPart) -> Duplicate {
         match self.answers(id) {
-            true => Duplicate::Final(postcard::from_bytes(&self.outcome).expect("we encoded it")),
+            true => Duplicate::Final(self.unpack().1),
             false => Duplicate::Reused,
         }
     }
 
+    fn unpack(&self) -> (Option<RowDates>, FinalOutcome) {
+        let (dates, outcome) = RowDates::split(&self.outcome);
+        (dates, postcard::from_bytes(outcome).expect("we encoded it"))
+    }
+
     /// Leaves out the values that the batch read, or that its failed condition found.
     fn forget_values(&mut self) {
-        let mut outcome = postcard::from_bytes(&self.outcome).expect("we encoded it");
+        let (dates, mut outcome) = self.unpack();
         match &mut outcome {
-            FinalOutcome::Ok(receipt) => receipt.reads.clear(),
+            Ok(receipt) => receipt.reads.clear(),
             Err(AbortReason::ConditionFailed {
                 found: FoundState::Present { value, .. }, ..
             }) => *value = None,
             Err(_) => {}
         }
         self.outcome = pack(&outcome);
+        dates.inspect(|it| self.set_dates(it));
     }
 
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.outcome.len().saturating_sub(self.outcome.inline_size())
+        let len = self.outcome.len();
+        size_of::<Self>() + if len > INLINE_BYTES { len } else { 0 }
     }
 }
 
@@ -172,7 +196,7 @@ impl Hash for RequestIds {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let all = self.keys.iter().map(|key| (key, &self.buckets[key]));
         all.for_each(|(key, it)| (key, it.until, &it.outcomes).hash(state));
-        (self.given_up_over, self.first_sends).hash(state);
+        self.rule.hash(state);
     }
 }
 
@@ -190,8 +214,7 @@ impl RequestIds {
             tombstones: Vec::new(),
             moved: BTreeSet::new(),
             segments: SegmentContents::default(),
-            given_up_over: None,
-            first_sends: FirstSends::default(),
+            rule: IdRule::Legacy(LegacyRule::default()),
         }
     }
 
@@ -221,59 +244,37 @@ impl RequestIds {
         now: Timestamp,
         highest: Timestamp,
     ) -> Option<Duplicate> {
-        let found = self.find(id).map(|stored| stored.duplicate(id));
-        match (found, id.lifetime) {
-            (committed @ Some(Duplicate::Final(Ok(_))), _) => committed,
-            // Whatever else is found may be of a later use of the name, and hide a forgotten commit.
-            (_, IdLifetime::FirstSent { first_sent, keep })
-                if self.first_sends.has_ended(first_sent, keep, now) =>
-            {
-                Some(Duplicate::TooOld)
+        match id.lifetime {
+            IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
+                let end = self.window_end(created);
+                match self.buckets.get(&BucketKey::after(end)).and_then(|it| it.find(&id.digest)) {
+                    Some(stored) => Some(stored.duplicate(id)),
+                    None => (end < highest).then_some(Duplicate::TooOld),
+                }
             }
-            (None, IdLifetime::FirstSent { first_sent, keep })
-                if self.first_sends.may_be_given_up(first_sent) && self.may_be_given_up(keep) =>
-            {
-                Some(Duplicate::TooOld)
+            IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } => {
+                self.place_of_chosen(id.digest).map(|place| self.outcome_at(place).duplicate(id))
             }
-            (None, IdLifetime::Generated { created } | IdLifetime::Lookup { created })
-                if self.window_end(created) < highest =>
-            {
-                Some(Duplicate::TooOld)
+            IdLifetime::FirstSent { first_sent, keep } => {
+                self.duplicate_of_dated(id, (first_sent, keep), now)
             }
-            (found, _) => found,
         }
     }
 
-    /// Makes the answer to a chosen ID last: no copy with its date may run once it has been answered.
-    /// So if its outcome was stored under an earlier date, this keeps it until the end of the later one.
-    #[inline]
-    pub fn note(&mut self, id: &RequestIdPart, now: Timestamp) {
-        let IdLifetime::FirstSent { first_sent, keep } = id.lifetime else { return };
-        if id.lifetime.is_from_future(now) {
-            return;
+    /// The same, for the ID of a command that is being applied. Its answer then lasts.
+    #[inline(always)]
+    pub fn judge(
+        &mut self,
+        id: &RequestIdPart,
+        now: Timestamp,
+        highest: Timestamp,
+    ) -> Option<Duplicate> {
+        if let IdLifetime::FirstSent { first_sent, keep } = id.lifetime
+            && !id.lifetime.is_from_future(now)
+        {
+            self.note_as_before(id, first_sent, keep);
         }
-        self.first_sends.note(first_sent);
-        if let Some(place) = self.place_that_ends_early(id) {
-            let (until, stored) = self.take_chosen(place);
-            let key = BucketKey::after(first_sent + keep);
-            self.insert(key, until, true, stored);
-            self.dirty.insert(key);
-        }
-    }
-
-    /// Whether this answer to the ID lasts without a call of [`Self::note`].
-    pub fn lasts(&self, id: &RequestIdPart, answer: &Duplicate) -> bool {
-        let IdLifetime::FirstSent { first_sent, .. } = id.lifetime else { return true };
-        match answer {
-            Duplicate::TooOld => self.first_sends.has_noted(first_sent),
-            _ => self.place_that_ends_early(id).is_none(),
-        }
-    }
-
-    /// The place of the ID's outcome, if that would be forgotten while the ID can still run.
-    fn place_that_ends_early(&self, id: &RequestIdPart) -> Option<OutcomePlace> {
-        let needed = BucketKey::after(id.lifetime.end()?);
-        self.place_of_chosen(id.digest).filter(|&OutcomePlace(key, _)| key < needed)
+        self.duplicate(id, now, highest).inspect(|answer| self.note(id, answer, now))
     }
 
     /// Removes one chosen ID. Returns its bucket's `until`, and its outcome.
@@ -339,7 +340,15 @@ impl RequestIds {
                 (BucketKey::after(began + keep), time_bounds.latest, true)
             }
         };
-        let outcome = PackedOutcome::from_slice(outcome);
+        let outcome = match (id.lifetime, &self.rule) {
+            (IdLifetime::FirstSent { first_sent, keep }, IdRule::Current(_)) => {
+                RowDates::from(DateRange::of(first_sent, keep)).with_outcome(outcome)
+            }
+            (IdLifetime::Chosen { .. }, IdRule::Current(_)) => {
+                RowDates::default().with_outcome(outcome)
+            }
+            _ => PackedOutcome::from_slice(outcome),
+        };
         let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, outcome };
         // A generated ID can be in no other bucket.
         let is_stored_elsewhere = is_chosen && self.place_of_chosen(id.digest).is_some();
@@ -364,6 +373,7 @@ impl RequestIds {
         while self.len > enough
             && let Some(key) = self.expired(now)
         {
+            self.leave_evidence(key, now);
             self.remove_with_tombstone(key);
         }
     }
@@ -380,37 +390,42 @@ impl RequestIds {
         self.rewrite_chosen(Timestamp(0), |key, until, _| (key.moved(millis), until));
     }
 
-    /// Whether an operator may have given up an ID that was to be kept for this long.
-    pub fn may_be_given_up(&self, keep: Duration) -> bool {
-        self.given_up_over.is_some_and(|over| keep.saturating_add(limits::DATE_TOLERANCE) > over)
+    /// Carries out an operator's order.
+    pub fn forget(&mut self, ForgetOrder { what, kept_longer_than }: ForgetOrder, now: Timestamp) {
+        match what {
+            Forget::Ids => self.give_up(kept_longer_than, now),
+            Forget::Values => {
+                let after = BucketKey::after(now + kept_longer_than).0;
+                self.rewrite_chosen(after, |key, until, stored| {
+                    if RowDates::split(&stored.outcome).1.len() > INLINE_BYTES {
+                        stored.forget_values();
+                    }
+                    (key, until)
+                });
+            }
+        }
     }
 
-    /// Carries out an operator's order. An ID is still kept for as long as a copy from the call that
-    /// stored it may run, since the caller of an undated one could do nothing about that.
-    pub fn forget(&mut self, order: ForgetOrder, mut now: Timestamp) {
-        if order.what == Forget::Ids {
-            let over = order.kept_longer_than;
-            self.given_up_over = Some(self.given_up_over.unwrap_or(over).min(over));
-            self.first_sends.give_up();
-            // An ID with a short time to keep is not taken for given up, so its date must not make it so.
-            now = self.first_sends.newest().clamp(now, now + limits::FIRST_SEND_AHEAD_MAX);
-        }
-        let after = BucketKey::after(now + order.kept_longer_than).0;
-        self.rewrite_chosen(after, |key, until, stored| match order.what {
-            Forget::Values => {
-                if stored.outcome.len() > INLINE_BYTES {
-                    stored.forget_values();
-                }
-                (key, until)
-            }
-            Forget::Ids => {
-                (key.min(BucketKey::after(until + limits::TIMEOUT + limits::COPY_DELAY)), until)
-            }
+    /// An ID is still kept for as long as a copy from the call that stored it may run, since the caller of
+    /// an undated one could do nothing about that. A fast clock's ID counts from its first send, or the
+    /// dates that it leaves would refuse new IDs.
+    fn give_up(&mut self, over: Duration, now: Timestamp) {
+        let now = self.legacy_mut().map_or(now, |legacy| legacy.give_up(over, now));
+        let rule = self.rule.clone();
+        self.rewrite_chosen(BucketKey::after(now + over).0, |key, until, stored| {
+            let sent = match &rule {
+                IdRule::Current(forgotten) => stored.dates(key, forgotten).last_first_send(),
+                IdRule::Legacy(_) => Timestamp(0),
+            };
+            let sent = sent.min(now + limits::FIRST_SEND_AHEAD_MAX);
+            let end = BucketKey::after(until.max(sent) + limits::TIMEOUT + limits::COPY_DELAY);
+            (if key > BucketKey::after(sent + over) { key.min(end) } else { key }, until)
         });
     }
 
     /// Stores anew each chosen ID whose bucket's key is later than `after`. `rewrite` gets that key
-    /// and the bucket's `until`, and returns the new ones.
+    /// and the bucket's `until`, and returns the new ones. A row with no dates has only its key to say
+    /// what it has answered, so it gets them before it moves back.
     fn rewrite_chosen(
         &mut self,
         after: Timestamp,
@@ -421,10 +436,15 @@ impl RequestIds {
         let buckets: Vec<_> = keys.into_iter().map(|key| (key, self.take_bucket(key))).collect();
         for (key, (until, outcomes)) in buckets {
             for (mut stored, is_chosen) in outcomes {
-                let (key, until) =
+                let (moved, until) =
                     if is_chosen { rewrite(key, until, &mut stored) } else { (key, until) };
-                self.insert(key, until, is_chosen, stored);
-                self.dirty.insert(key);
+                if let IdRule::Current(forgotten) = &self.rule
+                    && moved < key
+                {
+                    stored.set_dates(&stored.dates(key, forgotten));
+                }
+                self.insert(moved, until, is_chosen, stored);
+                self.dirty.insert(moved);
             }
         }
     }
@@ -449,18 +469,6 @@ impl RequestIds {
         let bucket = self.remove(key).expect("the bucket exists");
         self.tombstones.extend((bucket.saved > 0).then_some((key, bucket.is_in_base)));
         bucket
-    }
-
-    #[inline(always)]
-    fn find(&self, id: &RequestIdPart) -> Option<&StoredOutcome> {
-        match id.lifetime {
-            IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
-                self.buckets.get(&BucketKey::after(self.window_end(created)))?.find(&id.digest)
-            }
-            IdLifetime::Chosen { .. } | IdLifetime::Dated { .. } | IdLifetime::FirstSent { .. } => {
-                self.place_of_chosen(id.digest).map(|place| self.outcome_at(place))
-            }
-        }
     }
 
     /// Nearly every ID is new, and then no other has its hash.
@@ -595,8 +603,8 @@ mod tests {
     fn send(ids: &mut RequestIds, id: RequestIdPart, now: u64) -> Option<Duplicate> {
         let now = Timestamp(now);
         ids.expire(now, usize::MAX);
-        ids.note(&id, now);
-        let answer = ids.duplicate(&id, now, now);
+        ids.leave_legacy_rule(now);
+        let answer = ids.judge(&id, now, now);
         if answer.is_none() {
             ids.remember(
                 &id,
@@ -628,8 +636,10 @@ mod tests {
             assert!(ids.lasts(&later, &replay().unwrap()));
         }
         ids.unsaved().for_each(|change| loaded.load(change, None));
+        assert_eq!(ids.bytes(), loaded.bytes());
+        loaded.rule = ids.rule.clone();
         for mut ids in [ids, loaded] {
-            assert_eq!((ids.len(), ids.bytes()), (4, 4 * size_of::<StoredOutcome>()));
+            assert_eq!(ids.len(), 4);
             assert_eq!(send(&mut ids, chosen(2, 1000, KEEP), 11_000), replay());
             assert_eq!(send(&mut ids, chosen(0, 6000, KEEP), 16_000), replay());
             assert_eq!(send(&mut ids, chosen(2, 1000, KEEP), 16_000), Some(Duplicate::TooOld));

@@ -72,9 +72,13 @@ impl IdLifetime {
         matches!(self, Self::Chosen { .. } | Self::Dated { .. } | Self::FirstSent { .. })
     }
 
-    /// The last time at which a chosen ID may run, unless it is undated.
-    pub fn end(self) -> Option<Timestamp> {
-        if let Self::FirstSent { first_sent, keep } = self { Some(first_sent + keep) } else { None }
+    /// A dated ID's first send and time to keep.
+    pub fn dates(self) -> Option<(Timestamp, Duration)> {
+        if let Self::FirstSent { first_sent, keep } = self {
+            Some((first_sent, keep))
+        } else {
+            None
+        }
     }
 
     /// Whether a first send is so far ahead of the log's time that it must be a mistake.

@@ -99,6 +99,10 @@ async fn a_forgotten_id_is_too_old_for_a_retry_a_cancel_and_an_inspection_on_eve
     // By a default time to keep, the ID would be young, and so be cancelled or run again.
     let unkept = dated(&kore.http(0), "pay", sent).send("POST", "/v1/batch/cancel", None).await;
     assert!(unkept.unwrap().json(400).to_string().contains("Idempotency-Keep"));
+    let unkept = dated(&kore.http(0), "pay", sent);
+    for answer in [unkept.batch(&add("paid", 1)).await, unkept.get("/v1/batch/outcome").await] {
+        assert!(answer.json(400).to_string().contains("Idempotency-Keep"));
+    }
     for verb in ["cancel", &format!("--add {TABLE} paid 1 --request-id")] {
         kore.run(&format!("batch {verb} {}", flags.replace("--keep 1s ", "")))
             .failed(2, &["--keep"]);
@@ -109,7 +113,7 @@ async fn a_forgotten_id_is_too_old_for_a_retry_a_cancel_and_an_inspection_on_eve
 }
 
 #[tokio::test]
-async fn a_late_retry_gets_no_outcome_of_another_batch_and_no_later_abort() {
+async fn a_late_retry_gets_no_outcome_of_another_batch_or_of_a_later_use_of_its_name() {
     let (kore, now) = (Kore::start_with_http(3).await, SystemTime::now());
     let send = async |node: usize, name: &str, delta: i64, age: Duration| {
         dated(&kore.http(node), name, now - age).batch(&add("paid", delta)).await
@@ -119,7 +123,8 @@ async fn a_late_retry_gets_no_outcome_of_another_batch_and_no_later_abort() {
     cancel.send("POST", "/v1/batch/cancel", None).await.unwrap().json(409);
     for node in 0..3 {
         assert_eq!(send(node, "k", 2, DAY / 2).await.json(422)["reason"], "id_reused");
-        assert_eq!(send(node, "k", 1, 2 * DAY).await.json(200)["replayed"], true);
+        assert_eq!(send(node, "k", 1, DAY / 2).await.json(200)["replayed"], true);
+        assert_eq!(send(node, "k", 1, 2 * DAY).await.json(504)["reason"], "too_old");
         for name in ["k", "cancelled", "unused"] {
             assert_eq!(send(node, name, 2, 2 * DAY).await.json(504)["reason"], "too_old");
         }

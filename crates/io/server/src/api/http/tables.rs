@@ -33,9 +33,6 @@ use crate::api::Api;
 use crate::security::Principal;
 use crate::shared::inbox::{BUSY, RequestCost};
 
-/// How long an `Idempotency-Key` is remembered from its first send, by default: a day, as is usual for payment APIs.
-const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);
-
 /// The query parameters of a batch.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -90,7 +87,7 @@ pub async fn cancel(
     parameters: Result<Query<BatchParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<HttpResponse, HttpError> {
-    // If the batch had less than the default, its forgotten commit would pass for one that never ran.
+    // If the batch had more than the default, a copy could run once the cancellation is forgotten.
     if headers.contains_key("idempotency-key") && !headers.contains_key("idempotency-keep") {
         let why = "to cancel a key, send its batch's Idempotency-First-Sent and Idempotency-Keep, \
                    which is `24h` if the batch had none";
@@ -224,7 +221,7 @@ pub fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
         (Some(key), None) => {
             // The IETF's draft puts the key in quotes, but most clients leave them out.
             let key = key.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(key);
-            let (name, keep) = (key.to_owned().into(), keep.unwrap_or(KEEP_DEFAULT));
+            let (name, keep) = (key.to_owned().into(), keep.unwrap_or(limits::KEEP_UNSTATED));
             Ok(Some(RequestId::Chosen { name, routing_key: None, first_sent, keep }))
         }
         (Some(_), Some(_)) => Err(malformed("send Idempotency-Key or Kore-Request-Id, not both")),
