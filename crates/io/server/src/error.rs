@@ -1,11 +1,14 @@
 //! Why a node will not start, or cannot go on.
 
-use std::io;
+use std::backtrace::Backtrace;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use kore_control::{ClusterId, ClusterVersion};
 use kore_model::{Invalid, NodeId, RaftGroupId};
+
+use crate::log::LogWriter;
 
 /// A reason for which the process exits. Its message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
@@ -166,15 +169,19 @@ pub enum IdentityMismatch {
 /// anyway.
 pub fn halt(error: impl Into<Error>) -> ! {
     tracing::error!("stopping: {}", error.into());
+    LogWriter::finish();
     std::process::exit(1)
 }
 
 /// Makes any panic end the process. A broken invariant on one thread must not leave the others
 /// acknowledging writes.
 pub fn halt_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        let report =
+            format!("thread '{}' {panic}\n{backtrace}\n", thread.name().unwrap_or_default());
+        _ = LogWriter::Plain.write(report.as_bytes());
+        LogWriter::finish();
         std::process::exit(101)
     }));
 }

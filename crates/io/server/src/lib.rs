@@ -32,6 +32,7 @@
 //! - `metrics`: counters and histograms.
 //! - `os`: clocks, threads, sockets, polling and `/proc`.
 //! - `error`: why a node will not start, or must stop.
+//! - `log`: the way of log lines to standard error.
 
 mod api;
 mod cluster;
@@ -39,6 +40,7 @@ mod disk;
 mod error;
 mod fanout;
 mod listener;
+mod log;
 mod metrics;
 mod os;
 mod peer;
@@ -51,6 +53,7 @@ mod worker;
 pub use cluster::node_info::Awaited;
 use error::halt;
 pub use error::{Error, IdentityMismatch};
+pub use log::LogWriter;
 pub use metrics::exposition;
 pub use shared::upgrade::{CheckReport, Release};
 pub use startup::check::check;

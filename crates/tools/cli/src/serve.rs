@@ -2,8 +2,10 @@
 
 use std::io::{IsTerminal, Write, stderr, stdout};
 
-use kore_server::{LogFormat, ServeArgs};
+use kore_server::{LogFormat, LogWriter, ServeArgs};
+use tracing::Level;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 
 use crate::failure::{Failure, Kind};
 use crate::kernel;
@@ -19,11 +21,20 @@ pub fn run(args: ServeArgs) -> Result<(), Failure> {
     // `h2` warns of each odd frame, and anybody who can reach the port can send those.
     let filter = EnvFilter::new(format!("h2=error,{}", asked.as_deref().unwrap_or("info")));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
+    let log = log.with_writer(
+        (|| LogWriter::Warning).with_max_level(Level::WARN).or_else(|| LogWriter::Plain),
+    );
+    LogWriter::start()?;
     match args.log_format() {
-        LogFormat::Text => log.with_writer(stderr).with_ansi(stderr().is_terminal()).init(),
-        LogFormat::Json => log.with_writer(stderr).json().flatten_event(true).init(),
+        LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
     }
     kernel::raise_open_files_limit();
-    kore_server::run(args).map_err(|error| Failure::new(Kind::Failed, error))?;
-    kernel::exit_now()
+    let stopped = kore_server::run(args);
+    match (stopped, LogWriter::finish()) {
+        (Ok(()), _) => kernel::exit_now(),
+        (Err(error), true) => Err(Failure::new(Kind::Failed, error)),
+        // The report of the failure would hang as the log does.
+        (Err(_), false) => std::process::exit(1),
+    }
 }

@@ -62,6 +62,7 @@ mod kafka;
 mod kept_events;
 mod late_retries;
 mod limits;
+mod logging;
 mod lost_site;
 mod membership;
 mod memory;
