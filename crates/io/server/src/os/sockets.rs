@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use kore_budget::warn_of_refused_connection;
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 use rustix::process::{Resource, getrlimit};
@@ -31,6 +32,8 @@ const PERCENT_FOR_CLIENTS: u64 = 100 - PERCENT_FOR_FILES - PERCENT_FOR_PEERS - P
 const OPERATORS_MAX: u64 = 256;
 /// How long an operator's connection may stay while there is no room for clients.
 pub const SPARE_LIFETIME: Duration = Duration::from_secs(10);
+
+static OWN_PORTS: Mutex<Vec<u16>> = Mutex::new(Vec::new());
 
 /// The process's limit on open files, which decides whether one more connection may stay.
 #[derive(Clone, Copy)]
@@ -79,7 +82,14 @@ impl DescriptorLimit {
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
-    bind(address)?.listen(ACCEPT_BACKLOG)
+    let listener = bind(address)?.listen(ACCEPT_BACKLOG)?;
+    OWN_PORTS.lock().push(listener.local_addr()?.port());
+    Ok(listener)
+}
+
+/// The ports at which this process listens.
+pub fn own_ports() -> Vec<u16> {
+    OWN_PORTS.lock().clone()
 }
 
 /// Until the socket listens, it keeps nobody else from the port.

@@ -174,10 +174,14 @@ pub async fn ask_version(
     }
 }
 
-/// Whether a node answers at the address, with an earlier version of the protocol.
-pub async fn runs_earlier_release(security: &Security, address: &str) -> bool {
-    let Err(error) = dial(security, address, &Hello::GetNodeInfo).await else { return false };
-    matches!(error.downcast(), Ok(OtherVersion(theirs)) if theirs < version())
+/// Whether a node runs at the address, with an earlier version of the protocol. Only an answer or a
+/// refused connection says so. After any other failure it is `None`.
+pub async fn runs_earlier_release(security: &Security, address: &str) -> Option<bool> {
+    match dial(security, address, &Hello::GetNodeInfo).await {
+        Ok(_) => Some(false),
+        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Some(false),
+        Err(error) => error.downcast().ok().map(|OtherVersion(theirs)| theirs < version()),
+    }
 }
 
 /// Connects, sends `hello` and reads the response. It fails with `ConnectionRefused` only if

@@ -13,8 +13,11 @@ use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
 use crate::os::program::{self, ProgramFile};
+use crate::os::sockets;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The variable in which the running node tells the check its ports, as a JSON list.
+pub const OWN_PORTS: &str = "KORE_OWN_PORTS";
 
 /// What `kore serve --check` prints, as JSON. An earlier release reads it, so no field may go.
 #[derive(Debug, Serialize, Deserialize)]
@@ -105,6 +108,7 @@ impl UpgradeState {
 
 async fn check(disk: DiskId) -> Result<Release, String> {
     let mut command = tokio::process::Command::from(program::command());
+    command.env(OWN_PORTS, serde_json::json!(sockets::own_ports()).to_string());
     let output = command.arg("--check").stdin(Stdio::null()).kill_on_drop(true).output();
     let output = timeout(CHECK_TIMEOUT, output).await;
     let output = output.map_err(|_| format!("its check took over {CHECK_TIMEOUT:?}"))?;

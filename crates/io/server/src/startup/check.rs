@@ -3,6 +3,7 @@
 //! All nodes may switch on its word, and their configuration may have been edited since they started.
 //! So whatever a start refuses without reading the log belongs here too. It changes nothing.
 
+use std::env;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 
@@ -14,16 +15,19 @@ use super::version;
 use crate::Error;
 use crate::os::sockets;
 use crate::security::Security;
-use crate::shared::upgrade::{CheckReport, Release};
+use crate::shared::upgrade::{CheckReport, OWN_PORTS, Release};
 
 /// Fails if a node could not start with these flags.
 pub fn check(args: ServeArgs) -> Result<CheckReport, Error> {
     let options = args.resolve()?;
-    let native = try_port(&options.listen)?;
+    let own = env::var(OWN_PORTS).ok().and_then(|it| serde_json::from_str::<Vec<u16>>(&it).ok());
+    let mut ports = Vec::new();
     let others = options.http_listen.iter().chain(&options.kafka_listen).filter(|it| *it != "off");
-    let mut ports = others.map(|it| try_port(it)).collect::<Result<Vec<_>, _>>()?;
-    ports.push(native);
-    let member = ClusterMember::new(DiskId(0), &options.address(native)?, &options.rack);
+    for address in [&options.listen].into_iter().chain(others) {
+        let tried = try_port(address, own.as_deref(), &ports);
+        ports.push(tried.map_err(|cause| Error::Listen { address: address.clone(), cause })?);
+    }
+    let member = ClusterMember::new(DiskId(0), &options.address(ports[0])?, &options.rack);
     member.check_rack().map_err(Error::Settings)?;
 
     let saved = kore_storage::identity::peek(&options.data_dir)?;
@@ -48,14 +52,15 @@ pub(super) fn check_membership(
     Ok(())
 }
 
-/// A port that is taken passes, because the running node may have it.
-fn try_port(address: &str) -> Result<SocketAddr, Error> {
-    let tried = || -> io::Result<_> {
-        let resolved = address.to_socket_addrs()?.next().ok_or(ErrorKind::NotFound)?;
-        match sockets::bind(resolved) {
-            Err(error) if error.kind() != ErrorKind::AddrInUse => Err(error),
-            _ => Ok(resolved),
-        }
-    };
-    tried().map_err(|cause| Error::Listen { address: address.into(), cause })
+/// A port that is taken passes if it is the running node's `own`. If no node has said which those are, any may be.
+fn try_port(address: &str, own: Option<&[u16]>, named: &[SocketAddr]) -> io::Result<SocketAddr> {
+    let resolved = address.to_socket_addrs()?.next().ok_or(ErrorKind::NotFound)?;
+    if resolved.port() != 0 && named.contains(&resolved) {
+        return Err(ErrorKind::AddrInUse.into());
+    }
+    let is_own = own.is_none_or(|it| it.contains(&resolved.port()));
+    match sockets::bind(resolved) {
+        Err(error) if !(error.kind() == ErrorKind::AddrInUse && is_own) => Err(error),
+        _ => Ok(resolved),
+    }
 }

@@ -226,6 +226,7 @@ async fn the_check_refuses_a_configuration_with_which_the_node_could_not_serve()
         ("kafka-listen = '0.0.0.0:9092'", "--insecure"),
         ("listen = '0.0.0.0:7400'\ninsecure = true", "--advertise"),
         ("kafka-listen = '127.0.0.1'", "cannot listen"),
+        ("kafka-listen = '127.0.0.1:7480'\nhttp-listen = '127.0.0.1:7480'", "cannot listen"),
         (&format!("rack = '{}'", "a".repeat(1000)), "rack"),
     ] {
         check(setting).failed(1, &[why]);
@@ -346,4 +347,67 @@ async fn the_command_outlasts_the_kill_of_a_node() {
     assert!(soon(command.wait()).await.unwrap().success());
     assert_version_rose(&kore).await;
     assert_eq!(load.audit(&kore).await, 0);
+}
+
+#[tokio::test]
+async fn nothing_switches_if_a_new_port_is_taken_or_the_audit_log_cannot_be_written() {
+    let config = tempfile::NamedTempFile::new().unwrap();
+    let flags = vec![format!("--config={}", config.path().display())];
+    let options = Options { flags, secure: true, reserves_http: false, ..Kore::options(1) };
+    let kore = Kore::start_installed(options).await;
+    kore.install_everywhere(&kore.release(1));
+    let other_program = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    for (setting, why) in [
+        (format!("http-listen = '{}'", other_program.local_addr().unwrap()), "cannot listen"),
+        (format!("audit-dir = '{}/audit'", config.path().display()), "audit log"),
+    ] {
+        fs::write(&config, setting).unwrap();
+        kore.run(UPGRADE).failed(4, &[why, "Nothing was switched"]);
+    }
+}
+
+/// The check's child is another process, so the script waits only when the node itself runs it.
+const WAITS_IN_THE_SWITCH: &str = r#"#!/bin/sh
+case "$*" in *--check*) exec "$0.real" "$@" ;; esac
+touch "$0.switched"
+exec sleep 600
+"#;
+
+/// Threads write to clients' sockets until the very moment of the switch.
+#[tokio::test]
+async fn a_node_ignores_sigpipe_throughout_a_switch() {
+    let mut kore = Kore::start_installed(Kore::options(1)).await;
+    let (program, pid) = (kore.program(0), kore.nodes.pids()[0]);
+    let script = kore.nodes.dir().join("waits");
+    let write = r#"printf %s "$1" > "$0" && chmod +x "$0""#;
+    finish(Command::new("sh").args(["-c", write]).arg(&script).arg(WAITS_IN_THE_SWITCH)).text();
+    std::os::unix::fs::symlink(kore.release(1), program.with_extension("real")).unwrap();
+    kore.install(0, &script);
+    let _command = run_until(&kore, "switching node 1").await;
+    until("the node has switched", async || program.with_extension("switched").exists()).await;
+
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let ignored = status.lines().find_map(|it| it.strip_prefix("SigIgn:")).unwrap();
+    let ignored = u64::from_str_radix(ignored.trim(), 16).unwrap();
+    assert_ne!(ignored & 1 << (libc::SIGPIPE - 1), 0, "{status}");
+    kore.nodes.kill(0);
+}
+
+#[tokio::test]
+async fn an_early_node_whose_peers_are_silent_can_still_go_back() {
+    let mut kore = Kore::start_installed(Kore::options(3)).await;
+    kore.install(0, &kore.release(1));
+    kore.nodes.freeze(1);
+    kore.nodes.freeze(2);
+    kore.restart_installed(0);
+    until("it waits, or has gone on", async || {
+        count_in_logs(&kore, "members are silent")[0] + count_in_logs(&kore, "marked the data")[0]
+            > 0
+    })
+    .await;
+    kore.install(0, Path::new(BINARY));
+    kore.restart_installed(0);
+    kore.nodes.thaw(1);
+    kore.nodes.thaw(2);
+    kore.settle().await;
 }

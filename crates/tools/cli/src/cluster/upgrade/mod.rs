@@ -137,7 +137,7 @@ impl Upgrade {
 impl Run<'_> {
     /// Takes steps until none is left. A dry run returns its plan instead.
     async fn finish(&mut self) -> Result<Option<Plan>, Failure> {
-        let (mut has_plan, mut is_prepared, mut paused_at) = (false, false, None);
+        let (mut planned, mut is_prepared, mut paused_at) = (None, false, None);
         let (connector, inspector) =
             (self.connection.connector(), self.client.with_timeout(INSPECTION_TIMEOUT));
         loop {
@@ -182,7 +182,11 @@ impl Run<'_> {
                 self.wait(why).await?;
                 continue;
             }
-            if !std::mem::replace(&mut has_plan, true) {
+            if planned.as_ref().is_some_and(|it| *it != left.release) {
+                let why = format!("{} has been installed meanwhile", describe(&left.release));
+                return Err(Failure::new(Kind::Failed, why));
+            }
+            if planned.replace(left.release.clone()).is_none() {
                 let pause_ms = is_together.then_some(left.pause.as_millis() as u64);
                 let plan =
                     Plan { release: left.release.clone(), nodes: left.nodes.clone(), pause_ms };
