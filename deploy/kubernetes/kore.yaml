@@ -115,7 +115,11 @@ spec:
           volumeMounts:
             - { name: data, mountPath: /var/lib/kore }
             # A pod sees only its own key, so that its removal can revoke that.
-            - { name: certs, mountPath: /etc/kore/certs, subPathExpr: $(POD_NAME), readOnly: true }
+            # Each file has its own mount, because the kubelet empties a mounted directory when any secret changes.
+            - { name: certs, mountPath: /etc/kore/certs/ca.crt, subPathExpr: $(POD_NAME)/ca.crt, readOnly: true }
+            - { name: certs, mountPath: /etc/kore/certs/node.crt, subPathExpr: $(POD_NAME)/node.crt, readOnly: true }
+            - { name: certs, mountPath: /etc/kore/certs/node.key, subPathExpr: $(POD_NAME)/node.key, readOnly: true }
+            - { name: certs, mountPath: /etc/kore/certs/root.hash, subPathExpr: $(POD_NAME)/root.hash, readOnly: true }
       volumes:
         - name: certs
           projected:

@@ -12,6 +12,8 @@ const PATH: &str = "identity";
 pub const RESTORE_MARK: &str = "unfinished-restore";
 /// An empty file that marks a directory with the data of a secured cluster.
 const SECURED_MARK: &str = "secured";
+/// An empty file that marks the directory of a node that accepts root's token.
+const ROOT_MARK: &str = "root-is-on";
 
 /// Replaces the identity durably. A crash leaves either the old bytes or the new. An upgrade must do
 /// this even on a full disk.
@@ -57,6 +59,20 @@ pub fn is_secured(disk: &dyn Disk) -> Result<bool> {
 /// Like [`is_secured`], for a directory that a running node may have locked.
 pub fn peek_secured(directory: &Path) -> bool {
     directory.join(SECURED_MARK).exists()
+}
+
+pub fn has_root(disk: &dyn Disk) -> Result<bool> {
+    has_mark(disk, ROOT_MARK)
+}
+
+/// Durably records whether the node accepts root's token.
+pub fn mark_root(disk: &dyn Disk, is_on: bool) -> Result<()> {
+    match (has_root(disk)?, is_on) {
+        (false, true) => disk.create(ROOT_MARK)?.sync()?,
+        (true, false) => disk.remove(ROOT_MARK)?,
+        _ => {}
+    }
+    disk.sync_directory(directory_of(ROOT_MARK))
 }
 
 fn has_mark(disk: &dyn Disk, path: &str) -> Result<bool> {

@@ -9,12 +9,15 @@ use std::time::Duration;
 use kore_control::{ROOT, ROOT_HASH_FILE, Token};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use time::OffsetDateTime;
 
 use crate::{
-    CA_CERTIFICATE, CA_KEY, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, ROOT_TOKEN, read,
+    CA_CERTIFICATE, CA_KEY, Error, ISSUED_ROOT, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, ROOT_TOKEN,
+    read,
 };
 
 const CA_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
@@ -59,8 +62,14 @@ impl CertificateAuthority {
 
     /// Copies the hash of root's token to a node's directory, if the authority's directory has it.
     pub fn copy_root_hash(&self, dir: &Path) -> Result<(), Error> {
+        self.write_root_hash(dir, "")
+    }
+
+    fn write_root_hash(&self, dir: &Path, suffix: &str) -> Result<(), Error> {
         match std::fs::read_to_string(self.dir.join(ROOT_HASH_FILE)) {
-            Ok(hash) => write(&dir.join(ROOT_HASH_FILE), &hash, PUBLIC),
+            Ok(hash) => {
+                write(&dir.join(ROOT_HASH_FILE), &format!("{}{suffix}\n", hash.trim()), PUBLIC)
+            }
             Err(_) => Ok(()),
         }
     }
@@ -72,6 +81,13 @@ impl CertificateAuthority {
         let certificates = text(&path)?;
         let key = KeyPair::from_pem(&text(&key_path)?);
         let key = key.map_err(|error| Error::new(&key_path, error))?;
+        let first = CertificateDer::from_pem_slice(certificates.as_bytes());
+        let first = first.map_err(|error| Error::new(&path, error))?;
+        let (_, first) = x509_parser::parse_x509_certificate(&first)
+            .map_err(|error| Error::new(&path, error))?;
+        if first.public_key().subject_public_key.data != key.der_bytes() {
+            return Err(Error::new(&path, "its first authority is not that of ca.key"));
+        }
         let issuer = Issuer::from_ca_cert_pem(&certificates, key);
         let issuer = issuer.map_err(|error| Error::new(&path, error))?;
         Ok(Self { dir: dir.into(), certificates, issuer })
@@ -85,9 +101,19 @@ impl CertificateAuthority {
         hosts: &[String],
         lifetime: Duration,
     ) -> Result<(), Error> {
-        let names = hosts.iter().cloned().chain([NODE_NAME.to_owned()]).collect();
-        self.issue(dir, names, lifetime)?;
+        self.issue(dir, node_names(hosts), lifetime)?;
         self.copy_root_hash(dir)
+    }
+
+    /// The same for a cluster that may have turned root off. Root's hash then does not turn it on again.
+    pub fn issue_later_node(
+        &self,
+        dir: &Path,
+        hosts: &[String],
+        lifetime: Duration,
+    ) -> Result<(), Error> {
+        self.issue(dir, node_names(hosts), lifetime)?;
+        self.write_root_hash(dir, ISSUED_ROOT)
     }
 
     pub(crate) fn issue(
@@ -109,6 +135,10 @@ impl CertificateAuthority {
         write(&dir.join(NODE_KEY), &key.serialize_pem(), PRIVATE)?;
         write(&dir.join(NODE_CERTIFICATE), &certificate.pem(), PUBLIC)
     }
+}
+
+fn node_names(hosts: &[String]) -> Vec<String> {
+    hosts.iter().cloned().chain([NODE_NAME.to_owned()]).collect()
 }
 
 /// Generates a P-256 key, which is as strong as the key exchange. `ring` has fast code for this

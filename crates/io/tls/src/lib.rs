@@ -42,6 +42,8 @@ pub const NODE_CERTIFICATE: &str = "node.crt";
 pub const NODE_KEY: &str = "node.key";
 /// The file with root's token. It stays with the authority, and nodes get only its hash.
 pub const ROOT_TOKEN: &str = "root.token";
+/// Follows the hash in a `root.hash` that must not turn root on again.
+pub const ISSUED_ROOT: &str = " unless-off";
 
 /// A file of certificates or keys that cannot be read, written or used.
 #[derive(Debug, thiserror::Error)]

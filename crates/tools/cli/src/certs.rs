@@ -55,7 +55,10 @@ impl Verb {
     pub fn run(self, output: Output) -> Result<(), Failure> {
         match self {
             Self::Create(nodes) => {
-                output.print(&nodes.issue(&CertificateAuthority::create(&nodes.dir)?)?)?;
+                let authority = CertificateAuthority::create(&nodes.dir)?;
+                output.print(
+                    &nodes.issue(|dir, hosts, life| authority.issue_node(dir, hosts, life))?,
+                )?;
                 let file = |name| nodes.dir.join(name).display().to_string();
                 note(format!(
                     "\nCopy each node's directory to it, and start it with --certs. Keep {} and {} \
@@ -67,7 +70,16 @@ impl Verb {
                 ));
             }
             Self::Issue(nodes) => {
-                output.print(&nodes.issue(&CertificateAuthority::open(&nodes.dir)?)?)?
+                let authority = CertificateAuthority::open(&nodes.dir)?;
+                output
+                    .print(&nodes.issue(|dir, hosts, life| {
+                        authority.issue_later_node(dir, hosts, life)
+                    })?)?;
+                note(format!(
+                    "This turns root on nowhere. If the cluster has another admin, a new node takes root's \
+                     token only once you copy {} to it.",
+                    nodes.dir.join(kore_control::ROOT_HASH_FILE).display()
+                ));
             }
             Self::RotateRoot { dir } => {
                 output.print(&rotate_root(&dir)?)?;
@@ -79,10 +91,13 @@ impl Verb {
 }
 
 impl Nodes {
-    fn issue(&self, authority: &CertificateAuthority) -> Result<Written, kore_tls::Error> {
+    fn issue(
+        &self,
+        write: impl Fn(&Path, &[String], Duration) -> Result<(), kore_tls::Error>,
+    ) -> Result<Written, kore_tls::Error> {
         let issue = |Hosts(hosts): &Hosts| {
             let dir = self.dir.join(&hosts[0]);
-            authority.issue_node(&dir, hosts, self.valid_for).and(Ok(dir))
+            write(&dir, hosts, self.valid_for).and(Ok(dir))
         };
         Ok(Written { nodes: self.nodes.iter().map(issue).collect::<Result<_, _>>()? })
     }

@@ -91,6 +91,7 @@ impl NativeListener {
             saved_map: self.saved_map.get().map(|(map, _)| map),
             is_single_node: self.saved_map.get().is_some_and(|&(_, is_single)| is_single),
             callers: &self.callers,
+            security: &self.security,
             peers: self.running.get().map(|(peers, _)| &**peers),
         }
     }

@@ -14,10 +14,13 @@ use tracing::warn;
 
 use super::callers::CallerLog;
 use super::dial::post_accepted_before;
-use super::handshake::{self, ConnectionPurpose, DialerInfo, GroupCopy, Hello, HelloResponse};
+use super::handshake::{
+    self, ConnectionPurpose, DialerInfo, GroupCopy, Hello, HelloResponse, Order,
+};
 use super::{Peers, enable_keepalive, reset_on_close};
 use crate::cluster::node_info::NodeInfo;
 use crate::os::clock;
+use crate::security::{Security, describe_change};
 use crate::shared::inbox::RequestCost;
 use crate::shared::node::Node;
 use crate::shared::peer_frames::{FrameReader, malformed};
@@ -37,6 +40,7 @@ pub struct LocalNode<'a> {
     pub saved_map: Option<&'a ClusterMap>,
     pub is_single_node: bool,
     pub callers: &'a CallerLog,
+    pub security: &'a Security,
     /// `None` until the workers run.
     pub peers: Option<&'a Peers>,
 }
@@ -70,18 +74,29 @@ pub async fn serve(
     if let (Hello::Envelopes(dialer), None) = (&hello, local.saved_map) {
         local.callers.note_member(dialer.address.clone());
     }
+    let from = socket.tcp().peer_addr()?;
     let response = match (hello, local.peers) {
         (Hello::Admit(cluster, proposal), Some(peers))
             if cluster == peers.node.view.map().cluster =>
         {
             let is_join = matches!(proposal.change, MetadataChange::Join { .. });
+            let action = describe_change(&proposal.change);
             if !(is_join && local.is_single_node) && admit(peers, proposal).await {
+                local.security.audit_node(from, action, "done").await;
                 local.node_info_in_turn().await
             } else {
                 HelloResponse::NodeInfo(local.info.clone().into())
             }
         }
         (Hello::Order(order), _) if local.saved_map.is_none() => {
+            // The command repeats its order until the node has obeyed.
+            if local.callers.order().as_ref() != Some(&order) {
+                let action = match &order {
+                    Order::Init => "found a cluster".into(),
+                    Order::Replace { address } => format!("replace the member at {address:.256}"),
+                };
+                local.security.audit_node(from, action, "begun").await;
+            }
             local.callers.note_order(order);
             HelloResponse::Waiting(local.callers.waiting())
         }

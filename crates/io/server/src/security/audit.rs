@@ -20,6 +20,8 @@ use kore_budget::{FairPermit, FairPool};
 use kore_control::{Grant, MetadataChange, Token, TokenHash, UserChange};
 use kore_storage::create_private_directory;
 use parking_lot::Mutex;
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
@@ -57,7 +59,7 @@ pub struct AuditLog {
 }
 
 /// One line of the audit log. Its field names are the JSON keys.
-#[derive(Clone, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct AuditEntry {
     time: String,
     /// The user's name, or `(node)` for a node. For a failed login, it is the name in the token.
@@ -66,8 +68,11 @@ pub struct AuditEntry {
     /// The token's ID, and never the token itself.
     #[serde(skip_serializing_if = "Option::is_none")]
     token: Option<String>,
-    from: SocketAddr,
-    protocol: Protocol,
+    /// These two are `None` for a change of the node's own files.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from: Option<SocketAddr>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    protocol: Option<Protocol>,
     #[serde(skip_serializing_if = "Option::is_none")]
     action: Option<String>,
     outcome: String,
@@ -94,21 +99,27 @@ impl AuditEntry {
     /// An entry for the user and token that a caller presented, which need not be valid.
     pub fn new(who: Option<(&str, &TokenHash)>, from: SocketAddr, protocol: Protocol) -> Self {
         Self {
-            time: humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH))
-                .to_string(),
             user: who.map(|(user, _)| user.into()),
             token: who.map(|(_, token)| token.id().to_string()),
-            from,
-            protocol,
-            action: None,
-            outcome: String::new(),
-            omitted_before: None,
+            from: Some(from),
+            protocol: Some(protocol),
+            ..Self::for_file()
         }
     }
 
+    /// An entry for a change that the node has found in its own files.
+    pub fn for_file() -> Self {
+        let now = SystemTime::now().max(SystemTime::UNIX_EPOCH);
+        Self { time: humantime::format_rfc3339_millis(now).to_string(), ..Self::default() }
+    }
+
     pub(super) fn for_login(login: &Login) -> Self {
-        let entry = Self::new(login.identity.user(), login.from, login.protocol);
-        Self { user: entry.user.or_else(|| Some("(node)".into())), ..entry }
+        Self::new(login.identity.user(), login.from, login.protocol).of_node()
+    }
+
+    /// A caller that is let in with no token has a node's certificate.
+    pub(super) fn of_node(self) -> Self {
+        Self { user: self.user.or_else(|| Some("(node)".into())), ..self }
     }
 
     pub fn action(self, action: impl Display) -> Self {
@@ -158,6 +169,14 @@ impl AuditLog {
             refusals: TokenBucket::default(),
             omitted: AtomicU64::new(0),
         })
+    }
+
+    /// Fails if [`Self::start`] could not write there, and changes nothing.
+    pub fn check(dir: &Path) -> Result<(), Error> {
+        let file = dir.join("admin.log");
+        let mut tried = file.ancestors().map(|it| access(it, Access::WRITE_OK));
+        let nearest = tried.find(|it| *it != Err(Errno::NOENT)).unwrap_or(Ok(()));
+        nearest.map_err(|cause| Error::AuditLog { dir: dir.into(), cause: cause.into() })
     }
 
     /// Whether a secured node has kept its log in this directory.

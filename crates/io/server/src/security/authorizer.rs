@@ -65,7 +65,7 @@ impl SecuredState {
     }
 
     fn is_root(&self, token: &TokenHash) -> bool {
-        self.root.load().as_deref() == Some(token)
+        self.root.token() == Some(*token)
     }
 
     /// Records the refusal in the audit log, and returns it.

@@ -19,20 +19,21 @@ mod pending_logins;
 mod principal;
 mod quota;
 mod request_ids;
+mod root;
 
 use std::collections::HashMap;
+use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 
-use arc_swap::ArcSwapOption;
 use kore_budget::FairPool;
 use kore_client::{Client, ClientBuilder};
-use kore_control::{ClusterVersion, NodeKey, NodeKeys, ROOT_HASH_FILE, TokenHash};
+use kore_control::{ClusterVersion, NodeKey, NodeKeys};
 use kore_model::Name;
 use kore_storage::{Disk, identity};
 use kore_tls::{CertificateExpiry, Connector, MaybeTlsStream, NodeCertificates};
@@ -43,14 +44,16 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
-use self::audit::AuditLog;
 pub use self::audit::describe_change;
+use self::audit::{AuditEntry, AuditLog};
 pub use self::authorizer::Authorizer;
 use self::fair_queue::HandshakeQueue;
 pub use self::pending_logins::{PendingLogin, PendingLogins, Way};
 pub use self::principal::{Principal, Protocol};
 use self::quota::QuotaUsage;
+use self::root::{Root, RootFile};
 use crate::Error;
+use crate::cluster::view::LocalView;
 use crate::os::sockets::DescriptorLimit;
 
 /// The time allowed for the TLS handshake and the login together.
@@ -83,10 +86,8 @@ pub struct Security {
 
 /// The state that only a node with certificates has.
 struct SecuredState {
-    dir: PathBuf,
     certificates: NodeCertificates,
-    /// The hash of root's token, unless root is turned off.
-    root: ArcSwapOption<TokenHash>,
+    root: Root,
     /// Handshakes are expensive and anyone can start one, so they run on threads of their own.
     handshakes: Handle,
     handshake_queue: HandshakeQueue,
@@ -106,15 +107,15 @@ impl Security {
     /// is `handshakes` called for its runtime.
     pub fn start(
         settings: SecuritySettings<'_>,
+        disk: Arc<dyn Disk>,
         handshakes: impl FnOnce() -> Result<Handle, Error>,
     ) -> Result<Arc<Self>, Error> {
         let Some(dir) = settings.certs else {
             return Ok(Arc::new(Self { is_insecure: settings.insecure, ..Self::default() }));
         };
         let secured = SecuredState {
-            dir: dir.into(),
             certificates: NodeCertificates::load(dir)?,
-            root: ArcSwapOption::from_pointee(read_root(dir)?),
+            root: Root::open(dir, disk)?,
             handshakes: handshakes()?,
             handshake_queue: HandshakeQueue::new(),
             pending_direct: PendingLogins::new(Way::Direct, settings.memory_limit).into(),
@@ -140,8 +141,8 @@ impl Security {
     ) -> Result<(), Error> {
         if let Some(dir) = settings.certs {
             NodeCertificates::load(dir)?;
-            read_root(dir)?;
-            return Ok(());
+            RootFile::read(dir)?;
+            return AuditLog::check(settings.audit_dir);
         }
         let off = Self { is_insecure: settings.insecure, ..Self::default() };
         ports.iter().try_for_each(|&port| off.check_exposure(port))?;
@@ -333,27 +334,32 @@ impl Security {
         }
     }
 
-    /// Reads root's hash again. A malformed file revokes the token, because whoever changed the
-    /// file meant the old token to stop working.
+    /// Lets root's rule see the cluster's users.
+    pub fn set_view(&self, view: Arc<LocalView>) {
+        if let Some(secured) = &self.secured {
+            secured.root.set_view(view);
+            _ = self.reload_root(secured);
+        }
+    }
+
     fn reload_root(&self, secured: &SecuredState) -> Result<(), String> {
-        let read = read_root(&secured.dir);
-        let root = read.as_ref().ok().copied().flatten();
-        if secured.root.load().as_deref() != root.as_ref() {
-            secured.root.store(root.map(Arc::new));
-            info!(token = ?root, "root's token has changed");
+        let (before, reloaded) = (secured.root.token(), secured.root.reload());
+        let token = secured.root.token();
+        if token != before {
+            info!(?token, "root's token has changed");
+            let action = token
+                .map_or("turn root off".into(), |it| format!("accept token {} of root", it.id()));
+            secured.audit.admin_soon(AuditEntry::for_file().action(action).outcome("done"));
             self.revise();
         }
-        read.map(drop).map_err(|error| error.to_string())
+        reloaded
     }
-}
 
-/// Reads the hash of root's token. Returns `None` if there is no such file, which turns root off.
-fn read_root(dir: &Path) -> Result<Option<TokenHash>, kore_tls::Error> {
-    let path = dir.join(ROOT_HASH_FILE);
-    match std::fs::read_to_string(&path).map(|text| TokenHash::from_hex(&text)) {
-        Ok(Some(hash)) => Ok(Some(hash)),
-        Ok(None) => Err(kore_tls::Error::new(&path, "it does not hold 64 hex digits")),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(kore_tls::Error::new(&path, error)),
+    /// Audits an act that came with a node's certificate, and so names no user.
+    pub async fn audit_node(&self, from: SocketAddr, action: impl Display, outcome: &str) {
+        if let Some(secured) = &self.secured {
+            let entry = AuditEntry::new(None, from, Protocol::Peer).of_node();
+            secured.audit.admin(entry.action(action).outcome(outcome)).await;
+        }
     }
 }

@@ -48,6 +48,7 @@ use crate::error::halt_on_panic;
 use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaListener;
 use crate::listener::native::NativeListener;
+use crate::log::LogWriter;
 use crate::os::threads::{Runtimes, runtime};
 use crate::os::{clock, generation, machine, machine_id, sockets};
 use crate::peer::forwarder::Forwarder;
@@ -135,7 +136,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
     let began = Instant::now();
     let directory = Arc::new(RealDisk::open(&options.data_dir)?);
     let disk: Arc<dyn Disk> = directory.clone();
-    let security = Security::start(options.security(), || {
+    let security = Security::start(options.security(), disk.clone(), || {
         let threads = options.cores.div_ceil(CORES_PER_CLIENTS_THREAD);
         Ok(Box::leak(Box::new(runtime("kore-tls", threads, || {})?)).handle().clone())
     })?;
@@ -309,6 +310,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             options.kafka,
         ));
     }
+    node.security.set_view(node.view.clone());
     runtimes.clients.spawn(node.auth.clone().follow_users());
     runtimes.clients.spawn(revoked_keys::keep_saved(node.clone(), disk.clone(), revoked_keys));
     let asker = node.clone();
@@ -365,7 +367,11 @@ async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, ka
     info!("ready");
     let id = node.id;
     let kafka = if kafka.is_empty() { kafka } else { format!(", and Kafka on {kafka}") };
-    _ = writeln!(std::io::stdout(), "ready: node {id} is serving on {address}{kafka}");
+    // Standard output may be the same stalled pipe as the log.
+    tokio::task::spawn_blocking(move || {
+        LogWriter::finish();
+        _ = writeln!(std::io::stdout(), "ready: node {id} is serving on {address}{kafka}");
+    });
 }
 
 /// Whether the node has replaced another and has yet to catch up. Until then the cluster cannot

@@ -14,7 +14,7 @@ const GROUP_AND_OTHERS: u32 = 0o077;
 const STICKY: u32 = 0o1000;
 /// `founding` is left by earlier releases.
 const DATA_NAMES: &str = "audit ballast checkpoints epochs events founding identity lock log-reserve \
-                          map secured standby synced unfinished-restore wal";
+                          map root-is-on secured standby synced unfinished-restore wal";
 /// What a file system keeps at the top of a volume.
 const VOLUME_ENTRY: &str = "lost+found";
 

@@ -112,7 +112,10 @@ async fn the_stateful_sets_pods_form_a_secured_cluster_and_pass_their_probes() {
     for pod in 0..set["spec"]["replicas"].as_i64().unwrap() {
         let secret = &set["spec"]["template"]["spec"]["volumes"][0]["projected"]["sources"]
             [pod as usize]["secret"];
-        assert_eq!(container["volumeMounts"][1]["subPathExpr"].as_str(), Some("$(POD_NAME)"));
+        for (nth, file) in ["ca.crt", "node.crt", "node.key", "root.hash"].iter().enumerate() {
+            let mounted = container["volumeMounts"][nth + 1]["subPathExpr"].as_str().unwrap();
+            assert_eq!(mounted, format!("$(POD_NAME)/{file}"));
+        }
         assert_eq!(secret["name"].as_str().unwrap(), format!("kore-{pod}"));
         assert_eq!(secret["items"][2]["path"].as_str().unwrap(), format!("kore-{pod}/node.key"));
         let expand = |argument: String| {

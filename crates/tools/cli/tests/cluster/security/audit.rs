@@ -42,3 +42,19 @@ async fn each_administrative_command_is_logged_as_begun_and_then_as_done() {
         );
     }
 }
+
+#[tokio::test]
+async fn the_founding_and_the_replacement_of_a_disk_are_logged() {
+    let mut kore = Kore::secured(3).await;
+    let has = |kore: &Kore, action: &str, outcome: &str| {
+        let is_it = |it: &serde_json::Value| {
+            it["outcome"] == outcome && it["action"].as_str().unwrap().starts_with(action)
+        };
+        kore.audit("admin.log").iter().any(is_it)
+    };
+    assert!(has(&kore, "found a cluster", "begun"));
+    kore.nodes.wipe(2).unwrap();
+    kore.nodes.restart(2).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    assert!(has(&kore, "replace the member at", "begun") && has(&kore, "Replace", "done"));
+}

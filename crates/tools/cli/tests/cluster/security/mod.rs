@@ -9,6 +9,7 @@ mod quotas;
 mod requests;
 mod restores;
 mod revocation;
+mod root;
 mod secrets;
 mod shares;
 mod stored_data;
