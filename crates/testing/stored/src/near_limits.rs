@@ -22,6 +22,9 @@ pub struct NearLimits {
     pub backup_name: String,
     /// For each stream, the latest event of each key.
     latest: BTreeMap<String, BTreeMap<String, Value>>,
+    /// Whether its release counted events towards their limits as today's does.
+    #[serde(default)]
+    is_counted: bool,
 }
 
 impl NearLimits {
@@ -49,7 +52,9 @@ impl NearLimits {
         // Its checkpoints write every event to a segment.
         shell.run(&back_up)?;
         fs::remove_dir_all(&backups)?;
-        let logs_sizes = shell.run("cluster version")?[0]["cluster_version"].as_u64() > Some(6);
+        shell.init_backups(&backups)?;
+        let version = shell.run("cluster version")?[0]["cluster_version"].as_u64();
+        let (logs_sizes, is_counted) = (version > Some(6), version > Some(7));
         for stream in STREAMS {
             let bytes = match stream {
                 _ if logs_sizes => size_of(&shell, stream)?,
@@ -73,7 +78,7 @@ impl NearLimits {
         let latest = latest_events(&shell)?;
         ensure!(latest.values().all(|it| it.contains_key("0")), "a stream is over its limit");
         nodes.stop(0);
-        pack(&Self { backup_name, latest }, &nodes, archive)
+        pack(&Self { backup_name, latest, is_counted }, &nodes, archive)
     }
 
     /// Checks that no stream has lost an event or is full, that the status names those whose limits do not count
@@ -88,6 +93,9 @@ impl NearLimits {
             ensure!(latest == self.latest[&stream], "{stream} has only {} keys", latest.len());
         }
         shell.run("batch --append with-quota new value")?;
+        if self.is_counted {
+            return Ok(());
+        }
         let named = || -> Result<Vec<Value>> {
             let status = shell.try_run("cluster status")?.lines.pop().context("no status")?;
             let problems = status["problems"].as_array().context("it has problems")?.iter();

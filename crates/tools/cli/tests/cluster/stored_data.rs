@@ -138,7 +138,7 @@ async fn what_was_written_while_a_stop_was_in_doubt_opens_whole() {
 #[tokio::test]
 async fn streams_just_under_their_limits_lose_nothing_in_an_upgrade_or_a_restore() {
     let _room = Kore::room().await;
-    let releases = ["5e9d2a8b", "aee78dda"].into_iter();
+    let releases = ["5e9d2a8b", "aee78dda", "42b4994d"].into_iter();
     for (release, is_restored) in releases.flat_map(|it| [(it, false), (it, true)]) {
         let options = Options { flags: vec!["--single-node".into()], ..Kore::options(1) };
         let (mut nodes, stored): (_, kore_stored::NearLimits) =
