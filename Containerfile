@@ -5,6 +5,8 @@ COPY . .
 RUN cargo xtask dist && strip target/dist/kore
 
 FROM debian:bookworm-slim
+# S3's endpoints are verified against the system's authorities.
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/*
 RUN useradd --system --uid 10001 kore && install -d -o kore -m 700 /var/lib/kore
 COPY --from=build /src/target/dist/kore /usr/local/bin/kore
 USER 10001

@@ -19,6 +19,17 @@ async fn start(hosts: &[&str], options: Options) -> Kore {
 
 /// Runs the shell's `code`, and does what it asks of each host. Returns the hosts that it rebooted.
 fn run(code: &str, hosts: &[&str], kore: &mut Kore) -> Vec<String> {
+    let (has_succeeded, rebooted) = run_with(boot, code, hosts, kore);
+    assert!(has_succeeded);
+    rebooted
+}
+
+fn run_with(
+    boot: fn(usize, &mut Kore),
+    code: &str,
+    hosts: &[&str],
+    kore: &mut Kore,
+) -> (bool, Vec<String>) {
     let dir = tempfile::tempdir().unwrap();
     write_script(&dir.path().join("ssh"), r#"echo "ssh $*"; read -r _"#);
     write_script(&dir.path().join("kore"), &format!(r#"exec '{BINARY}' "$@""#));
@@ -47,8 +58,7 @@ fn run(code: &str, hosts: &[&str], kore: &mut Kore) -> Vec<String> {
         }
         writeln!(answers).unwrap();
     }
-    assert!(shell.wait().unwrap().success());
-    rebooted
+    (shell.wait().unwrap().success(), rebooted)
 }
 
 fn shut_down(node: usize, kore: &mut Kore) {
@@ -147,4 +157,14 @@ async fn two_nodes_with_no_ntp_are_rebooted_in_turn_beside_a_dead_one() {
     kore.nodes.restart(2).unwrap();
     kore.run("cluster status --wait 60s").text();
     load.audit(&kore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_host_is_patched_after_one_that_did_not_come_back() {
+    let (hosts, flags) = (["a", "b", "c", "d"], vec!["--replace-after=2s".into()]);
+    let mut kore = start(&hosts, Options { flags, ..Kore::options(4) }).await;
+    let stays_down = |_, kore: &mut Kore| _ = kore.run("cluster status --wait 60s").text();
+    let code = "PATCH=patch BACK_WITHIN_SECONDS=3 deploy/patch.sh a b";
+    let patched = block_in_place(|| run_with(stays_down, code, &hosts, &mut kore));
+    assert_eq!(patched, (false, vec!["a".into()]));
 }
