@@ -15,6 +15,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use time::OffsetDateTime;
 
+use crate::expiry::ISSUED_AT;
 use crate::{
     CA_CERTIFICATE, CA_KEY, Error, ISSUED_ROOT, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, ROOT_TOKEN,
     read,
@@ -124,6 +125,8 @@ impl CertificateAuthority {
     ) -> Result<(), Error> {
         let failed = |error| Error::new(&self.dir, error);
         let mut params = params("Kore node", names, lifetime).map_err(failed)?;
+        let issued = format!("{ISSUED_AT}{}", OffsetDateTime::now_utc().unix_timestamp());
+        params.distinguished_name.push(DnType::OrganizationalUnitName, issued);
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];

@@ -184,15 +184,21 @@ async fn the_authority_and_roots_token_are_replaced_under_load_and_nodes_fail_me
 
 #[tokio::test]
 async fn a_near_expiry_shows_in_the_status_and_the_metrics_until_the_renewal() {
+    let Some(faketime) = kore_local::libfaketime() else {
+        return kore_local::skip_test_without("libfaketime");
+    };
     let options = Options { secure: true, reserves_http: true, ..Kore::options(1) };
     let kore = Kore::start_with(options).await;
     let token = fs::read_to_string(kore.nodes.root_token_file()).unwrap();
     let http = kore.http(0).with("authorization", &format!("Bearer {}", token.trim()));
-    let authority = kore_tls::CertificateAuthority::open(&kore.nodes.certs_dir()).unwrap();
-    for (days, is_near) in [(29, true), (31, false)] {
-        let (dir, life) = (kore.nodes.node_certs_dir(0), Duration::from_secs(days * 24 * 3600));
-        let host = kore.nodes.address(0).split(':').next().unwrap();
-        authority.issue_node(&dir, &[host.into(), "127.0.0.1".into()], life).unwrap();
+    let (certs, host) = (kore.nodes.certs_dir(), kore.nodes.address(0).split(':').next().unwrap());
+    std::os::unix::fs::symlink(kore.nodes.node_certs_dir(0), certs.join(host)).unwrap();
+    for (age, days, is_near) in [(300, 29, true), (300, 31, false), (7, 2, true), (0, 3, false)] {
+        let line = format!("certs issue . {host},127.0.0.1 --valid-for {}d", age + days);
+        let mut issue = command(&line);
+        issue.env("LD_PRELOAD", &faketime).env("FAKETIME", format!("-{age}d"));
+        finish(issue.env("FAKETIME_DISABLE_SHM", "1").current_dir(&certs)).text();
+        let life = Duration::from_secs(days * 24 * 3600);
         let left = async || http.metric("kore_certificate_left_seconds").await;
         until("it has reloaded", async || (left().await - life.as_secs_f64()).abs() < 3600.0).await;
         assert_eq!(left().await < http.metric("kore_certificate_warning_seconds").await, is_near);
