@@ -63,6 +63,11 @@ pub fn read(
     }
 }
 
+/// Whether the file is gzipped. Its checksum then comes last, so no row is sure until all have been read.
+pub fn is_gzip(file: &mut impl BufRead) -> io::Result<bool> {
+    Ok(file.fill_buf()?.first() == Some(&0x1f))
+}
+
 /// The decoder never fails, and puts U+FFFD for what it cannot read.
 fn has_replacement(Row { key, value, .. }: &Row) -> bool {
     let mut parts = [&key.bytes, value].into_iter().chain(&key.routing_key);
@@ -71,11 +76,10 @@ fn has_replacement(Row { key, value, .. }: &Row) -> bool {
 
 /// Returns the text as UTF-8, and whether it was UTF-16.
 fn decode<'a>(file: impl Read + 'a) -> io::Result<(Box<dyn Read + 'a>, bool)> {
-    const GZIP: u8 = 0x1f;
     let mut file = BufReader::new(file);
-    let plain: Box<dyn Read> = match file.fill_buf()? {
-        [GZIP, ..] => Box::new(MultiGzDecoder::new(file)),
-        _ => Box::new(file),
+    let plain: Box<dyn Read> = match is_gzip(&mut file)? {
+        true => Box::new(MultiGzDecoder::new(file)),
+        false => Box::new(file),
     };
     let mut plain = BufReader::new(plain);
     let is_utf16 = matches!(plain.fill_buf()?, [0xfe | 0xff, ..]);

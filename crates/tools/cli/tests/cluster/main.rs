@@ -56,6 +56,7 @@ mod health;
 mod history;
 mod http;
 mod identity;
+mod imports;
 mod indexes;
 mod joining;
 mod kafka;

@@ -2,12 +2,14 @@
 //!
 //! One thread reads the file a chunk at a time, while the chunk before is committed. A chunk is
 //! finished before the next begins, so rows with one key take effect in the file's order.
+//!
+//! Where a second run could not undo a stopped one, a file that can be read twice is checked whole first.
 
 mod chunk;
 mod commit;
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, BufReader, Read, Seek};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -50,6 +52,8 @@ struct Imported {
     /// The rows of batches whose outcome is unknown.
     #[serde(skip)]
     unknown: usize,
+    #[serde(skip)]
+    has_changes: bool,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -67,13 +71,30 @@ impl Import {
         if self.dry_run {
             client.get(Key::new(self.table.clone(), "-")).await?;
         }
+        let has_changes = client
+            .latest_map()
+            .await?
+            .catalog
+            .tables
+            .get(&self.table)
+            .is_some_and(|it| it.change_stream().is_some());
+        let mut input = BufReader::new(Arc::clone(&file));
+        let is_gzip = kore_import::is_gzip(&mut input)?;
+        let is_checked = (is_gzip || has_changes) && !self.dry_run && file.metadata()?.is_file();
+        if is_checked {
+            let start = input.stream_position()?;
+            kore_import::read(&mut input, &self.table, &self.columns, |_| Ok(()))
+                .map_err(|why| Failure::new(Kind::Failed, why).advise("Nothing was imported."))?;
+            input.seek(io::SeekFrom::Start(start))?;
+        }
         let (sender, mut chunks) = mpsc::channel(1);
         let reader = {
-            let (import, file, client) = (self.clone(), Arc::clone(&file), client.clone());
-            thread::spawn(move || import.read(&*file, &client, &sender))
+            let (import, client) = (self.clone(), client.clone());
+            thread::spawn(move || import.read(input, &client, &sender))
         };
         let outcome = if self.dry_run { Effect::Checked } else { Effect::Imported };
-        let mut done = Imported { outcome, table: self.table, rows: 0, skipped: 0, unknown: 0 };
+        let mut done =
+            Imported { outcome, table: self.table, rows: 0, skipped: 0, unknown: 0, has_changes };
         let (progress, size, mut repeats) = (Progress::new(), file.metadata()?.len(), 0);
         let mut committer = commit::Committer::new();
         while let Some(chunk::Batches { batches, repeated }) = chunks.recv().await {
@@ -100,6 +121,11 @@ impl Import {
         let expiries = committer.check_expiries();
         if let Err(why) = reader.join().expect("the reader does not panic") {
             let harm = expiries.err().map(|it| format!("; also, {it}")).unwrap_or_default();
+            if is_gzip && !is_checked && !self.dry_run {
+                return Err(done.report(format!("{why}{harm}"), "").advise(
+                    "If the gzip stream is damaged, any of those may be wrong. Import a sound copy over them.",
+                ));
+            }
             return Err(done.stopped(format!("{why}{harm}"), ", which is all before that line"));
         }
         expiries.map_err(|why| done.stopped(why, ", which is the whole file"))?;
@@ -147,20 +173,29 @@ fn open(path: &Path) -> io::Result<File> {
 
 impl Imported {
     fn stopped(&self, why: impl fmt::Display, extent: &str) -> Failure {
+        let has_published =
+            matches!(self.outcome, Effect::Imported) && self.rows + self.unknown > 0;
+        self.report(why, extent).advise(match self.has_changes && has_published {
+            true => {
+                "The table has a change stream. A second run would put back the rows that have expired or \
+                 been deleted since, and their timers would fire again. Leave out the keys that the stream has."
+            }
+            false => "You can run it again. With --if-absent, it replaces no row that was written since.",
+        })
+    }
+
+    fn report(&self, why: impl fmt::Display, extent: &str) -> Failure {
         let failure = Failure::new(Kind::Failed, why)
             .with_fact("rows", self.rows)
             .with_fact("skipped", self.skipped)
             .with_fact("unknown", self.unknown)
             .advise(format!("It {}{extent}.", self.to_string().trim_end()));
-        let failure = match self.unknown {
+        match self.unknown {
             0 => failure,
             unknown => {
                 failure.advise(format!("The outcome of {} is unknown.", count(unknown, "more row")))
             }
-        };
-        failure.advise(
-            "You can run it again. With --if-absent, it replaces no row that was written since.",
-        )
+        }
     }
 }
 
