@@ -4,7 +4,7 @@
 //!   cut short. Those become a 503, which is tried again.
 //! - So does a failed delete of a key that was not in the request, at which the library panics.
 //! - S3 reports an upload that has stalled with a 400, which the library would not repeat.
-//! - S3 asks for a conditional write again with a 409, which the library would take for "exists".
+//! - S3 asks for a write again with a 409, which the library would take for "exists".
 //! - It fails a whole listing for one key that is no path to it, such as one with `//`. Kore writes
 //!   no such key, so those are left out.
 
@@ -66,7 +66,9 @@ impl RequestKind {
         if !status.is_success() {
             return match text_of(body, "Code").as_deref() {
                 Some("RequestTimeout") => StatusCode::REQUEST_TIMEOUT,
-                Some("ConditionalRequestConflict") => StatusCode::SERVICE_UNAVAILABLE,
+                Some("ConditionalRequestConflict" | "OperationAborted") => {
+                    StatusCode::SERVICE_UNAVAILABLE
+                }
                 _ => status,
             };
         }

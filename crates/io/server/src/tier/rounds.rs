@@ -133,8 +133,13 @@ impl Tier {
 fn add_to_totals(totals: &mut TierStatus, cx: &LogContext, behind_since: Option<Instant>) {
     // An object stays listed if the retention is raised just after this replica has deleted its events.
     let start = cx.events.retained_offsets(cx.log.stream, cx.log.partition).start;
+    // Events of such an object that are neither accepted nor on disk show as missing history.
+    let accepted = cx.events.accepted_gaps(cx.log.stream, cx.log.partition);
     let (objects, bytes, absent) = cx.with_objects(|list| {
-        (list.count(), list.bytes(), list.absent().find(|it| it.end > start).copied())
+        let mut absent = list.absent().filter(|it| it.end > start);
+        let absent =
+            absent.find(|it| !accepted.iter().any(|gap| gap.start < it.end && it.first < gap.end));
+        (list.count(), list.bytes(), absent.copied())
     });
     if let Some(object) = absent {
         let is_damaged = cx.with_objects(|list| list.is_damaged(object.first));

@@ -838,3 +838,16 @@ async fn a_cluster_stays_healthy_while_a_rolling_restart_turns_the_tier_on() {
     }
     until("the tier is on", async || kore.client.status().await.map.tier.is_some()).await;
 }
+
+#[tokio::test]
+async fn the_accepted_loss_of_an_object_leaves_the_cluster_healthy() {
+    let (mut kore, shared, _) = start_with_history().await;
+    fs::remove_file(objects(shared.path()).remove(0)).unwrap();
+    restart_all(&mut kore).await;
+    until("the loss is accepted", async || {
+        let done = kore.run(&format!("stream gaps {STREAM} --accept --yes --json"));
+        done.code == 0 && done.json()["accepted"].as_array().is_some_and(|it| !it.is_empty())
+    })
+    .await;
+    kore.run("cluster status --wait 60s").text();
+}
