@@ -266,7 +266,14 @@ impl Api {
             .auth
             .authorize_group(principal, &group, &request)
             .map_err(|it| principal.refusal(it))?;
-        self.call_coordinator(principal, call, from).await
+        let NativeGroupRequest::ResetOffsets(offsets) = &call.request else {
+            return self.call_coordinator(principal, call, from).await;
+        };
+        let moves =
+            offsets.iter().map(|(it, to)| format!(" {}/{}={}", it.stream, it.partition, to.offset));
+        let action = format!("reset group {group:.256}:{:.2048}", String::from_iter(moves));
+        let reset = self.call_coordinator(principal, call, from);
+        self.audit_group(principal, Permission::group(Right::Write, &group), action, reset).await
     }
 
     /// Authorizes and audits `deletion` as an admin action.
@@ -278,10 +285,20 @@ impl Api {
     ) -> GroupResult {
         let (needed, action) =
             (Permission::group(Right::Admin, group), format!("delete group {group:.256}"));
+        self.audit_group(principal, needed, action, deletion).await
+    }
+
+    async fn audit_group(
+        &self,
+        principal: &Principal,
+        needed: Permission<'_>,
+        action: String,
+        call: impl Future<Output = GroupResult>,
+    ) -> GroupResult {
         let outcome = |reply: &GroupResult| {
             reply.as_ref().map_or_else(GroupError::to_string, |_| "done".into())
         };
-        let reply = self.node.auth.audited(principal, needed, action, deletion, outcome).await;
+        let reply = self.node.auth.audited(principal, needed, action, call, outcome).await;
         reply.map_err(NotAttempted::from)?
     }
 

@@ -17,6 +17,7 @@ use super::principal::{CallerIdentity, Login};
 use super::quota::{QuotaUsage, RECONNECT_AFTER};
 use super::{Principal, Protocol, SecuredState, Security};
 use crate::cluster::view::LocalView;
+use crate::metrics;
 use crate::os::clock;
 
 /// How long a token that was just made may take to reach this node.
@@ -144,7 +145,9 @@ impl Authorizer {
         if let (Some((secured, login)), Some(user)) = (self.checked(principal), principal.user()) {
             _ = login.socket.set(secured.sockets.take(Some(user), 1).ok_or_else(|| {
                 secured.refuse(login, "the user has its share of the node's connections");
-                NotAttempted::Busy { retry_after: RECONNECT_AFTER }
+                let busy = NotAttempted::Busy { retry_after: RECONNECT_AFTER };
+                metrics::not_attempted(&busy);
+                busy
             })?);
         }
         Ok(())
@@ -157,7 +160,8 @@ impl Authorizer {
         let Some((secured, login)) = uncounted else { return Ok(()) };
         let map = self.view.borrow_map();
         if let Rights::User(user, usage) = secured.rights(&map, login)? {
-            let slot = usage.connect(&user.quotas).inspect_err(|_| {
+            let slot = usage.connect(&user.quotas).inspect_err(|busy| {
+                metrics::not_attempted(busy);
                 secured.refuse(login, "the user has as many connections as its quota allows");
             });
             _ = login.connection.set(slot?);
@@ -251,6 +255,16 @@ impl Authorizer {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether this node is out of touch, and its last map let the token read the cluster's state.
+    pub fn was_monitor(&self, token: &str) -> bool {
+        let (token, map) = (Token::from(token), self.view.borrow_map());
+        let user = token.user().and_then(|name| map.users.get(name));
+        self.security.secured.as_ref().is_some_and(|it| !it.has_current_users())
+            && user.is_some_and(|it| {
+                it.has_token(&token.hash()) && it.allows(Permission::cluster(Right::Read))
+            })
     }
 
     /// Whether the principal's token is revoked, or may be for all that this node knows.

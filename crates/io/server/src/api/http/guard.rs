@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::error::HttpError;
-use super::{GatewayState, HttpGateway};
+use super::{GatewayState, HttpGateway, vitals};
 use crate::security::{Principal, Protocol};
 
 const PROBES: [&str; 3] = ["/livez", "/readyz", "/readyz/strict"];
@@ -91,17 +91,26 @@ pub async fn authenticate(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let principal = if gateway.has_open_probes && PROBES.contains(&request.uri().path()) {
-        Ok(Principal::UNCHECKED)
+    let path = request.uri().path();
+    let monitored = gateway.api().ok().filter(|api| {
+        path == "/metrics"
+            && token(request.headers()).is_some_and(|it| api.node.auth.was_monitor(&it))
+    });
+    let mut response = if let Some(api) = monitored {
+        vitals::scrape(api)
     } else {
-        log_in(&gateway, &connection, request.headers()).await
-    };
-    let mut response = match principal {
-        Ok(principal) => {
-            request.extensions_mut().insert(principal);
-            next.run(request).await
+        let principal = if gateway.has_open_probes && PROBES.contains(&path) {
+            Ok(Principal::UNCHECKED)
+        } else {
+            log_in(&gateway, &connection, request.headers()).await
+        };
+        match principal {
+            Ok(principal) => {
+                request.extensions_mut().insert(principal);
+                next.run(request).await
+            }
+            Err(error) => error.into_response(),
         }
-        Err(error) => error.into_response(),
     };
     for (name, value) in SECURITY_HEADERS {
         response.headers_mut().insert(name, HeaderValue::from_static(value));

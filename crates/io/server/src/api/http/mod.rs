@@ -18,6 +18,7 @@ mod prometheus;
 mod scans;
 mod streams;
 mod tables;
+mod vitals;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};

@@ -16,6 +16,7 @@ async fn each_administrative_command_is_logged_as_begun_and_then_as_done() {
         ("stream alter notes --retention 30d", "alter stream notes"),
         ("stream drop notes --yes", "drop stream notes"),
         ("group alter ledger --unnamed-offsets accept", "alter group ledger"),
+        ("group reset ledger payments --to-oldest", "reset group ledger: payments/0=0"),
         ("group delete ledger", "delete group ledger"),
         ("user create app", "create user app"),
         ("user grant app read:table:orders", "grant [read:table:orders] to app"),

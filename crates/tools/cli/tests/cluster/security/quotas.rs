@@ -9,6 +9,7 @@ use http_body_util::Full;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use kore_client::{Quotas, Start, UserChange};
+use kore_local::Options;
 use kore_model::{NotAttempted, Offset, Request, Response, StreamPartition};
 use kore_wire::{
     Call, CallOptions, CallResponse, ReadPosition, TailRequest, TailRole, framed, login, pb,
@@ -19,7 +20,8 @@ use crate::support::{Kore, STREAM, TEST_TIMEOUT, key, soon, until};
 
 #[tokio::test]
 async fn connections_beyond_the_quota_are_refused_until_one_closes() {
-    let kore = Kore::secured(1).await;
+    let kore =
+        Kore::start_with(Options { secure: true, reserves_http: true, ..Kore::options(1) }).await;
     let (token, other) = (kore.create_user("app", "").await, kore.create_user("other", "").await);
     let quotas = Quotas { connections: NonZero::new(2), ..Quotas::default() };
     kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
@@ -36,6 +38,9 @@ async fn connections_beyond_the_quota_are_refused_until_one_closes() {
     assert!(matches!(connect(&token).await, Err(NotAttempted::Busy { .. })));
     let third = kore.grpc(0, &kore.settings(&token)).describe(pb::DescribeRequest::default()).await;
     assert_eq!(third.unwrap_err().code(), tonic::Code::ResourceExhausted);
+    let root = std::fs::read_to_string(kore.nodes.root_token_file()).unwrap();
+    let http = kore.http(0).with("authorization", &format!("Bearer {}", root.trim()));
+    assert!(http.metric(r#"kore_requests_not_attempted_total{reason="busy"}"#).await >= 2.0);
     connect(&other).await.unwrap();
     drop(framed);
     until("there is room again", async || connect(&token).await.is_ok()).await;

@@ -242,3 +242,24 @@ async fn a_fetch_and_a_group_call_that_cross_the_rotation_of_their_token_are_ret
     std::fs::write(&file, old.expose()).unwrap();
     assert_eq!(refusal(fetch().await), UNAUTHENTICATED);
 }
+
+#[tokio::test]
+async fn a_node_without_a_quorum_tells_its_monitor_so_and_nothing_else() {
+    let options = kore_local::Options { secure: true, reserves_http: true, ..Kore::options(3) };
+    let mut kore = Kore::start_with(options).await;
+    let (monitor, app) = (
+        kore.create_user("monitor", "read:cluster").await,
+        kore.create_user("app", "read:table:*").await,
+    );
+    let http = kore.http(0);
+    let [monitor, app] =
+        [monitor, app].map(|it| http.with("authorization", &format!("Bearer {}", it.expose())));
+    assert!(monitor.get("/metrics").await.text.contains("kore_keys"));
+    kore.nodes.kill(1);
+    kore.nodes.kill(2);
+    until("it serves no user", async || app.get("/metrics").await.status == 503).await;
+    let metrics = monitor.get("/metrics").await;
+    assert!(metrics.status == 200 && !metrics.text.contains("kore_keys"), "{}", metrics.text);
+    assert!(monitor.metric(r#"kore_raft_groups{state="leaderless"}"#).await > 0.0);
+    assert_eq!(monitor.get("/readyz").await.status, 503);
+}
