@@ -40,7 +40,7 @@ func (r *Rig) secure() {
 // renewKey is for a machine that becomes a new member, since its old key is revoked.
 func (n *Node) renewKey() {
 	if n.rig.has(withCerts) {
-		sh("rm -rf %[1]s/%[2]s; $KORE certs issue %[1]s %[2]s", certs, n.ip)
+		sh("rm -rf %[1]s/%[2]s; $KORE certs issue %[1]s %[2]s; cp %[1]s/root.hash %[1]s/%[2]s", certs, n.ip)
 	}
 }
 

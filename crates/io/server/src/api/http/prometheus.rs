@@ -18,7 +18,7 @@ use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
 
-use super::{GatewayState, probes};
+use super::{GatewayState, vitals};
 use crate::api::Api;
 use crate::api::lag::GroupLag;
 use crate::metrics::exposition::{self, Exposition};
@@ -37,8 +37,7 @@ pub async fn scrape(gateway: GatewayState) -> impl IntoResponse {
     let mut out = Exposition::default();
     out.gauge("kore_build_info", "The version that the node runs.")
         .labelled(&[("version", env!("CARGO_PKG_VERSION"))], 1);
-    out.gauge("kore_ready", "Whether /readyz succeeds.")
-        .value(u8::from(probes::readiness(gateway.api().ok()).is_ok()));
+    vitals::write(&mut out, gateway.api().ok());
     if let Ok(api) = gateway.api() {
         let status = timeout(STATUS_TIMEOUT, api.status());
         let workers = timeout(STATUS_TIMEOUT, api.worker_statuses());
@@ -183,11 +182,6 @@ fn cluster(out: &mut Exposition, api: &Api) {
     out.gauge("kore_cluster_nodes", "Members that are not retired, by this node's map.")
         .labelled(&[("state", "up")], map.nodes().count() - silent)
         .labelled(&[("state", "silent")], silent);
-    let held = probes::RaftGroupCounts::of(node);
-    out.gauge("kore_raft_groups", "This node's replicas, by who it believes to lead them.")
-        .labelled(&[("state", "leader")], held.led)
-        .labelled(&[("state", "follower")], held.followed)
-        .labelled(&[("state", "leaderless")], held.leaderless);
     out.gauge("kore_admitted_ratio", "The lowest share of gets that a group led here takes.")
         .value(f64::from(node.own_share().0) / f64::from(Share::ALL.0));
     out.counter("kore_leader_changes_total", "New leaders that this node's replicas have seen.")
