@@ -23,6 +23,8 @@ use crate::tiering::TierWriter;
 use crate::{Error, Manifest, Regrouping, Repository, Verified};
 
 const SLICE_BYTES: usize = 4 << 20;
+/// A replay deletes the files that it has emptied whenever it has stored this much more.
+const REPLAYED_BYTES_PER_DELETION: u64 = 16 << 20;
 
 /// Where one node's files go. They must be empty.
 #[derive(Debug)]
@@ -44,6 +46,8 @@ pub struct Restore<'a> {
     pub(crate) nodes: Vec<(NodeDisks, Checkpoints, EventStore)>,
     /// The last term and time of each group that has been written.
     written: Mutex<BTreeMap<RaftGroupId, (Term, Timestamp)>>,
+    /// For each node, how much had been appended when its emptied files were last deleted.
+    deleted_at: Mutex<BTreeMap<NodeId, u64>>,
     streams: BTreeSet<StreamId>,
     regrouping: Option<Regrouping>,
     tier: Option<&'a dyn ObjectStore>,
@@ -99,6 +103,7 @@ impl<'a> Restore<'a> {
         for disks in disks {
             let events = EventStore::open(disks.events_disk.clone(), disks.events)?;
             events.claim(map.cluster.0)?;
+            events.store_as_copies();
             let held = map.layout().groups().zip(&map.placements);
             for (group, _) in held.filter(|(_, it)| it.is_held_by(disks.node)) {
                 for (log, copy) in manifest.streams_of(group, map.layout()) {
@@ -117,7 +122,18 @@ impl<'a> Restore<'a> {
         }
         let (written, streams) =
             (Mutex::default(), manifest.catalog.retentions().into_keys().collect());
-        Ok(Self { repository, manifest, map, nodes, written, streams, regrouping, tier: None })
+        let deleted_at = Mutex::default();
+        Ok(Self {
+            repository,
+            manifest,
+            map,
+            nodes,
+            written,
+            deleted_at,
+            streams,
+            regrouping,
+            tier: None,
+        })
     }
 
     /// Has old events go to this store, which must have been [claimed](crate::claim_tier).
@@ -198,8 +214,8 @@ impl<'a> Restore<'a> {
         Ok(bytes)
     }
 
-    /// Stores the events that an entry has published, if they are the group's. A node learns of every
-    /// other change from the state.
+    /// Stores the events that an entry has published, and deletes those that it has expired, if they are the
+    /// group's. A node learns of every other change from the state.
     pub(crate) fn store_new_events(
         &self,
         group: RaftGroupId,
@@ -207,7 +223,10 @@ impl<'a> Restore<'a> {
         change: &EventsChange,
     ) -> Result<(), Error> {
         let log = match *change {
-            EventsChange::Publish { stream, partition, .. } => EventLogId { stream, partition },
+            EventsChange::Publish { stream, partition, .. }
+            | EventsChange::DeleteBefore { stream, partition, .. } => {
+                EventLogId { stream, partition }
+            }
             EventsChange::PublishBundle { log, .. } => log,
             EventsChange::Resume { .. }
             | EventsChange::Truncate { .. }
@@ -216,13 +235,20 @@ impl<'a> Restore<'a> {
             | EventsChange::Tier { .. }
             | EventsChange::Ages { .. }
             | EventsChange::Unpublish { .. }
-            | EventsChange::DeleteBefore { .. }
             | EventsChange::Cut { .. }
             | EventsChange::Discard { .. } => return Ok(()),
         };
         if self.map.layout().group_of(log.partition) == group && streams.contains(&log.stream) {
-            for (.., events) in self.holders(group) {
+            for (disks, _, events) in self.holders(group) {
                 events.apply(change, Timestamp::default)?;
+                events.flush_if_due()?;
+                let mut deleted_at = self.deleted_at.lock().expect("none panics");
+                let (last, now) =
+                    (deleted_at.entry(disks.node).or_default(), events.appended_bytes());
+                if now - *last >= REPLAYED_BYTES_PER_DELETION {
+                    *last = now;
+                    events.maintain()?;
+                }
             }
         }
         Ok(())
@@ -243,6 +269,8 @@ impl<'a> Restore<'a> {
         load_events(self.repository, self.manifest, group, copy, async |offsets, contents| {
             if let Some(writer) = &mut writer {
                 return writer.push(offsets.start, contents).await;
+            } else if offsets.end <= start {
+                return Ok(());
             }
             for (.., events) in self.holders(group) {
                 let mut hole = events.hole(stream, partition, offsets.clone());

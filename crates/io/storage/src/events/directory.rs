@@ -26,6 +26,8 @@ pub struct EventDirectory {
     pub config: EventStoreConfig,
     /// Damage that has been found and not yet reported, with at most one error for each segment.
     pub damage: Mutex<Vec<Error>>,
+    /// See [`super::EventStore::store_as_copies`].
+    pub stores_copies: AtomicBool,
     /// The salt of new segments.
     pub salt: Mutex<Salt>,
     /// See [`super::EventStore::truncations`].
@@ -64,6 +66,7 @@ impl EventDirectory {
                 disk,
                 config,
                 damage: Mutex::default(),
+                stores_copies: false.into(),
                 salt: Salt::new(rand::random()).into(),
                 truncations: 0.into(),
                 changed: Arc::default(),

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use kore_model::{Offset, Retention, Timestamp};
 use kore_records::RecordBatch;
 
-use super::Hole;
 use super::consistency::has_stale;
 use super::file_name::EventFileName;
 use super::hold::overlaps_any;
@@ -21,6 +20,7 @@ use super::record_set::{RecordBatchRef, RecordSet};
 use super::segment::{DraftSegment, EventSegment, SegmentLimits};
 use super::segment_list::SegmentList;
 use super::spares::DroppedSegments;
+use super::{EventStore, Hole};
 use crate::error::unless_full;
 use crate::{Error, Result};
 
@@ -334,7 +334,15 @@ impl PartitionLog {
                 .mul_f64(stagger),
             extent_bytes: config.extent_bytes,
             compresses: config.compresses,
-            is_copy: false,
+            is_copy: self.directory.stores_copies.load(SeqCst),
         }
+    }
+}
+
+impl EventStore {
+    /// Has appended events count as copies. Another cluster first stored those of a restore or a standby,
+    /// perhaps in far less room, so their sizes here must not count towards a limit.
+    pub fn store_as_copies(&self) {
+        self.directory.stores_copies.store(true, SeqCst);
     }
 }

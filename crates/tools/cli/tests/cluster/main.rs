@@ -81,6 +81,7 @@ mod refused_connections;
 mod relays;
 mod request_ids;
 mod restarts;
+mod restored_sizes;
 mod scans;
 mod security;
 mod stale_replicas;
