@@ -25,7 +25,7 @@ Read these five first:
 | [busy-keys](busy-keys.md) | How does a row expire while it is always locked? | A batch deletes the expired rows that it depends on. | Stands. |
 | [routing-keys](routing-keys.md) | How do two keys share a partition? | By a separate routing key. Keys are hashed whole, as in Kafka. | Stands. |
 | [inspecting-outcomes](inspecting-outcomes.md) | How does a restarted caller learn whether its batch committed? | It inspects the request ID, or cancels it to make "no" final. | Stands. `first-send` replaces its rule for late cancellations. |
-| [first-send](first-send.md) | What keeps a late retry under a chosen ID from running again? | The ID has the date of its first send, and only its partition judges it. | Stands. |
+| [first-send](first-send.md) | What keeps a late retry under a chosen ID from running again? | The ID has the date of its first send, and only its partition judges it. | Stands. `forgotten-ids` replaces its special cases. |
 | [ordered-tables](ordered-tables.md) | How are the last 50 rows found quickly? | Replicas keep the indexes of scans, and a node merges the groups' pages. | Stands. |
 | [indexes](indexes.md) | How are rows found by a field? | Each replica derives an index from its rows. A page is read again unless no group's part has changed since before it was asked for. | Stands. |
 | [scans](scans.md) | How is a hash table listed? | From an ordered index that exists only while it is used, a bounded step for each request. | Stands. |
@@ -223,6 +223,14 @@ Read these five first:
 | [relays](relays.md) | Who serves more readers than three links can? | Nodes with no replica, each from one copy. They are filled before any link is. | Stands. |
 | [one-node-for-each-client](one-node-for-each-client.md) | Should a client send all its calls through one node? | No. It saves the client packets, and costs the nodes more. | Stands. |
 | [thousand](thousand.md) | What changes at a thousand nodes? | The control group's nodes ended up with every other as a neighbour, and sent each the whole map. Now no node has more than eight, and maps travel as changes down a tree. | Stands. |
+
+## Fixes of 0.4.0
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [forgotten-ids](forgotten-ids.md) | How does a partition know which chosen IDs it has forgotten? | A row keeps the dates that it has answered, and deleting it adds them to a short list of ranges. | Stands. |
+| [root-stays-off](root-stays-off.md) | How does a renewal leave root as it was? | The hash from `kore certs issue` only keeps root on. | Stands. |
+| [stored-origin](stored-origin.md) | From which map does the control group's log start? | From one that is stored. An older cluster logs its whole map at the upgrade, and voters compare their maps. | Stands. |
 
 ## Names
 

@@ -708,7 +708,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-5001-ballast-lags-a-burst](bug-5001-ballast-lags-a-burst.md) | The room for a rewrite lagged behind a burst of writes. | The size is reported before early checkpoints. | Fixed. |
 | [bug-5002-mark-pins-a-small-log](bug-5002-mark-pins-a-small-log.md) | The node's last mark kept a small log from being trimmed in a burst. | It is renewed early. | Fixed. |
 | [bug-5003-slow-deletes-free-too-little](bug-5003-slow-deletes-free-too-little.md) | Slow deletes freed only enough memory to end a shortage. | Rows are moved for a minute more. | Fixed. |
-| [bug-6050-idle-group-forgets-its-members](bug-6050-idle-group-forgets-its-members.md) | A group that was deleted as idle took its former members' unnamed offsets. | A row outlasts the group by a week. | Fixed. |
+| [bug-6050-idle-group-forgets-its-members](bug-6050-idle-group-forgets-its-members.md) | A group that was deleted as idle took its former members' unnamed offsets. | A row outlasts the group. | Fixed. |
 | [bug-6051-sizes-that-were-still-guessed](bug-6051-sizes-that-were-still-guessed.md) | A new leader counted bytes that no event had. | A divided run, and compacted events that it lacks, count as nothing. | Fixed. |
 | [bug-6052-quota-blocks-a-once-compacted-stream](bug-6052-quota-blocks-a-once-compacted-stream.md) | A quota kept out the events that would push out compacted ones. | It excuses those, as an earlier release's. | Fixed. |
 | [bug-5352-whole-replica-rebuilt-during-a-backup](bug-5352-whole-replica-rebuilt-during-a-backup.md) | A backup is short if the only whole replica is rebuilt while it is copied. | A backup skips nothing past the earliest start at the cut. | Fixed. |
@@ -727,3 +727,46 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-6152-standby-exits-in-an-outage](bug-6152-standby-exits-in-an-outage.md) | A standby exits in an outage of the store. | It renews until the store is back. | Fixed. |
 | [bug-8001-late-record-in-a-new-topic](bug-8001-late-record-in-a-new-topic.md) | A late record batch was published again in a topic that was made again. | A transaction with both topics aborts, if its records in one may be late. | Fixed. |
 | [bug-8200-transfer-in-debt](bug-8200-transfer-in-debt.md) | A node that had caught up under writes fetched nothing for half a minute once they stopped. | What a transfer fetches ahead of its rate is owed to the writes. | Fixed. |
+| [bug-9000-new-voters-after-new-racks](bug-9000-new-voters-after-new-racks.md) | A change of racks, and then of voters, deleted every key. | The map from which the control group's log starts is stored, and never derived. | Fixed. |
+| [bug-9100-tests-that-race](bug-9100-tests-that-race.md) | Tests failed on a busy machine with no fault in Kore. | A test waits for a state, and repeats a try whose premise a timeout may have spoilt. It never counts such a try as a pass. | Fixed. |
+| [bug-9200-ttl-differs-after-forwarding](bug-9200-ttl-differs-after-forwarding.md) | A TTL of no whole millisecond made a retry another batch. | A node's parsers make a `Lifetime`, which has whole, bounded milliseconds. So a request equals its forwarded copy. | Fixed. |
+| [bug-9201-huge-keep-stops-a-node](bug-9201-huge-keep-stops-a-node.md) | One question with a huge time to keep ended a node. | An inspection's time to keep is bounded like a batch's, on every interface. | Fixed. |
+| [bug-9202-first-send-without-a-key](bug-9202-first-send-without-a-key.md) | A first send with no key was ignored. | `Idempotency-First-Sent` without `Idempotency-Key` gets 400. | Fixed. |
+| [bug-9203-failed-question-says-not-attempted](bug-9203-failed-question-says-not-attempted.md) | A malformed question called a committed batch not attempted. | Every error on the two routes for questions says "unknown", whichever layer makes it. | Fixed. |
+| [bug-9204-new-user-reads-a-dropped-users-outcomes](bug-9204-new-user-reads-a-dropped-users-outcomes.md) | A new user read the outcomes of a dropped user of that name. | The map records the names of dropped users. A question under such a name gets an outcome that has values only with `read:table:*`. | Fixed. |
+| [bug-9205-forget-ids-pays-twice](bug-9205-forget-ids-pays-twice.md) | After `forget ids`, an exact retry paid twice. | An ID that is given up is refused by the dates that its row has answered. | Fixed. |
+| [bug-9206-old-id-pays-twice-after-a-set-back](bug-9206-old-id-pays-twice-after-a-set-back.md) | An ID from before the upgrade paid twice after a set-back. | A row with no dates gets the widest that it can have had, before it moves back. | Fixed. |
+| [bug-9207-wrong-date-refuses-for-a-year](bug-9207-wrong-date-refuses-for-a-year.md) | One wrongly dated ID made all new ones too old for a year. | Only dates near those of forgotten IDs are refused after a set-back. | Fixed. |
+| [bug-9208-fast-client-refuses-others](bug-9208-fast-client-refuses-others.md) | After `forget ids`, one fast client made others' new IDs too old. | An order refuses only the dates of the rows that it deletes, and deletes none before its first send. | Fixed. |
+| [bug-9209-retry-without-keep-pays-twice](bug-9209-retry-without-keep-pays-twice.md) | A retry that left out `Idempotency-Keep` paid twice. | A batch with no time to keep is refused, with 400, if an ID with its first send may have been forgotten. | Fixed. |
+| [bug-9210-late-retry-gets-a-later-uses-outcome](bug-9210-late-retry-gets-a-later-uses-outcome.md) | A late retry or cancel got the receipt of a later use of its name. | An ID that is too old gets only the outcome of a row that has answered its own first send. | Fixed. |
+| [bug-9300-credentials-from-a-pipe](bug-9300-credentials-from-a-pipe.md) | A token or an authority from a pipe failed, or hung. | Credentials are read once at the start, and only a regular file is read again. | Fixed. |
+| [bug-9301-waiting-events-deleted-in-silence](bug-9301-waiting-events-deleted-in-silence.md) | A processor skipped a group's first events, if retention deleted them while they waited. | A processor commits where its group starts before its handler sees an event, and a rewind goes back to the first event that was delivered. | Fixed. |
+| [bug-9302-python-handler-changes-its-records](bug-9302-python-handler-changes-its-records.md) | A Python handler's change to a record reached its retries and its dead letter. | A handler gets copies of the records, in every library whose records can change. | Fixed. |
+| [bug-9303-go-stops-at-a-declared-letter](bug-9303-go-stops-at-a-declared-letter.md) | Go's processor stopped at an event that its handler had given up on. | A handler's declaration of a dead letter wins over any error that it wraps. | Fixed. |
+| [bug-9304-python-returns-at-a-cancelled-future](bug-9304-python-returns-at-a-cancelled-future.md) | Python's processor ended in silence when its handler met a cancelled future. | Only the cancellation of the processor's own task stops it. | Fixed. |
+| [bug-9305-processors-that-start-together](bug-9305-processors-that-start-together.md) | Processors that started together stopped, over a long link. | Only a map that the control group has confirmed can show that dead letters would expire. | Fixed. |
+| [bug-9306-longest-timeout-panics](bug-9306-longest-timeout-panics.md) | The longest timeout panicked the Rust client. | A timeout is cut to a century where it is set. | Fixed. |
+| [bug-9307-replay-sticks-at-a-large-letter](bug-9307-replay-sticks-at-a-large-letter.md) | A replay stuck at a large dead letter. | A replay adds a letter to a batch only if the batch still fits with it. | Fixed. |
+| [bug-9308-second-client-under-gevent](bug-9308-second-client-under-gevent.md) | Under gevent, a second blocking Python client never connected. | Blocking clients whose threads are really one share an event loop. | Fixed. |
+| [bug-9309-runbook-skips-sound-events](bug-9309-runbook-skips-sound-events.md) | The runbook for a stalled group skipped sound events. | `kore group reset --skip` passes exactly one event or nothing, and every reset says how many it passes. | Fixed. |
+| [bug-9310-crashing-consumer-raises-no-alert](bug-9310-crashing-consumer-raises-no-alert.md) | A consumer that crashed at one event raised no alert. | `KoreGroupStalled` goes by the longest that any one partition has lagged at one offset. | Fixed. |
+| [bug-9311-dead-member-outlives-its-session](bug-9311-dead-member-outlives-its-session.md) | After a failover, a dead member outlived its session. | A session counts from the start of the coordinator's term, even if the groups are loaded later. | Fixed. |
+| [bug-9600-sigpipe-in-a-switch](bug-9600-sigpipe-in-a-switch.md) | An upgrade killed nodes with SIGPIPE. | A node calls `execve` itself, and so ignores SIGPIPE throughout. | Fixed. |
+| [bug-9601-log-ends-or-hangs-a-node](bug-9601-log-ends-or-hangs-a-node.md) | A full log ended every node, and a stalled one hung it. | Log lines pass through a bounded queue to a thread that ignores errors. | Fixed. |
+| [bug-9602-silence-marks-the-directory](bug-9602-silence-marks-the-directory.md) | A node that waited for an upgrade took silence for a stop. | A directory is marked only once most members have answered, or refused the connection. | Fixed. |
+| [bug-9603-check-passes-a-taken-port](bug-9603-check-passes-a-taken-port.md) | An upgrade's check passed a taken port and a bad audit directory. | The running node tells the check which ports are its own. | Fixed. |
+| [bug-9604-renewal-turns-root-on](bug-9604-renewal-turns-root-on.md) | Renewing a certificate turned root on again. | A hash from `kore certs issue` only keeps root on. | Fixed. |
+| [bug-9605-secret-empties-every-pod](bug-9605-secret-empties-every-pod.md) | Changing one secret turned root off in every pod. | Each file has its own mount, and a directory that is wholly away says nothing about root. | Fixed. |
+| [bug-9606-orders-are-not-audited](bug-9606-orders-are-not-audited.md) | `replace`, `init` and the reset of a group were not audited. | Each is logged where it arrives. | Fixed. |
+| [bug-9607-no-metrics-without-a-quorum](bug-9607-no-metrics-without-a-quorum.md) | A secured cluster that lost its quorum raised the wrong alert. | A node that is out of touch still gives its monitor two gauges. | Fixed. |
+| [bug-9608-short-certificate-alerts](bug-9608-short-certificate-alerts.md) | A new certificate of two days raised the critical alert. | A node's certificate has the time of its issue in its subject. | Fixed. |
+| [bug-9609-patch-goes-past-a-dead-host](bug-9609-patch-goes-past-a-dead-host.md) | `patch.sh` carried a bad patch from host to host. | The script waits until as many nodes answer as at its start. | Fixed. |
+| [bug-9610-accepted-object-stays-a-fault](bug-9610-accepted-object-stays-a-fault.md) | The accepted loss of an object left the cluster unhealthy. | An absent object is no fault if it overlaps an accepted gap. | Fixed. |
+| [bug-9611-damaged-gzip-is-imported](bug-9611-damaged-gzip-is-imported.md) | An import of a damaged gzip file stored wrong values. | A gzip file is read to its checksum before anything is written. | Fixed. |
+| [bug-9612-second-import-fires-timers-again](bug-9612-second-import-fires-timers-again.md) | The second run of a stopped import fires timers again. | A file for a table with a change stream is checked whole first, but a stopped import cannot be resumed. | Open in part. |
+| [bug-9613-refused-connections-uncounted](bug-9613-refused-connections-uncounted.md) | Connections that a quota refused reached no metric. | Each counts as a request that was not attempted. | Fixed. |
+| [bug-9614-operation-aborted](bug-9614-operation-aborted.md) | One 409 from S3 failed a backup. | `OperationAborted` is retried like the other conflict. | Fixed. |
+| [bug-9615-image-without-authorities](bug-9615-image-without-authorities.md) | The container image could not use S3. | The image installs `ca-certificates`. | Fixed. |
+| [bug-9616-restore-counts-inflated-sizes](bug-9616-restore-counts-inflated-sizes.md) | A restore to a time deleted events within a stream's size limit. | What a restore or a standby stores is a copy, whose size no limit counts. | Fixed. |
+| [bug-9617-restore-writes-deleted-events](bug-9617-restore-writes-deleted-events.md) | A restore to a time filled a disk with events that retention had deleted. | The replay deletes events where the log did. | Fixed. |
