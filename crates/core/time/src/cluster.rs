@@ -9,12 +9,13 @@ use std::time::Duration;
 use kore_model::{ClockState, ClockStatus, Instant, TimeOrigin, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::ClockBounds;
+use crate::bounds::{ClockBounds, ClockReading};
 use crate::companions::{Companions, Pause, SavedCompanions};
-use crate::heartbeat::{AGREEMENT, Estimate, Source};
-use crate::lone_clock::may_lack_a_stop;
+use crate::heartbeat::{AGREEMENT, Estimate, Source, WallView};
+use crate::lone_clock::{self, LoneDoubt};
+use crate::outvoted::OutvotedClock;
 use crate::rival::RivalMajority;
-use crate::ties::{Middle, Ties};
+use crate::ties::{Middle, Ties, WallOffset};
 use crate::{
     AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, LoggedTime,
     NodeTime, PAUSE_MIN, SLACK, TOLERANCE, TimeBounds, millis, span,
@@ -55,8 +56,9 @@ pub struct ClusterClock {
     companions: Companions,
     rival: RivalMajority,
     ties: Ties,
-    /// Whether the time rests on one machine that may have been paused while the others were off.
-    may_lag: bool,
+    outvoted: OutvotedClock,
+    /// Set while the time rests on one machine, whose clock may have gone wrong while the others were off.
+    lone_doubt: Option<LoneDoubt>,
     /// When the clocks were first compared, which takes a peer unless we have none.
     began: Option<Instant>,
     /// When we got a time, if this disk had never known one.
@@ -121,6 +123,11 @@ impl ClusterClock {
         Self { ours: Some(ours), steady_since, woke, companions, ties, ..Self::new(uptime) }
     }
 
+    /// Call it several times a second, whether or not any peer is heard.
+    pub fn tick(&mut self, now: Instant) {
+        self.outvoted.tick(now);
+    }
+
     /// Takes over what one of our logs knows of the time.
     pub fn follow_log(&mut self, LoggedTime(leaps): LoggedTime) {
         if let Some(ours) = &mut self.ours {
@@ -149,7 +156,10 @@ impl ClusterClock {
 
     pub fn report(&self, wall: Timestamp, is_synchronised: bool, now: Instant) -> ClockReport {
         let time = self.ours.map(|ours| ours.map(|clock| clock.at(now)));
-        ClockReport { wall, is_synchronised, time, woke: self.woke, boot: self.boot }
+        let own_wall = ClockBounds::exactly(ClockReading::new(wall, now));
+        let suspects_a_pause = self.outvoted.suspects_a_pause(own_wall, is_synchronised);
+        let walls = WallView { offset: self.ties.confirmed, suspects_a_pause };
+        ClockReport { wall, is_synchronised, time, woke: self.woke, boot: self.boot, walls }
     }
 
     /// Returns cluster time, once it has been known. A node `may_begin` it from the wall clocks if it was
@@ -175,6 +185,7 @@ impl ClusterClock {
             return None;
         }
         let mut ours = vote(before, heard, &mut self.ties);
+        self.outvoted.review(&before, self.ties.confirmed, &mut ours, heard);
         let is_tied = self.ties.undecided.is_some();
         let pause = match before.source {
             Source::Own => self.companions.judge(&before, &ours, heard),
@@ -203,15 +214,23 @@ impl ClusterClock {
         }
         // Readings from before a pause of our machine lack it, as our time did.
         let are_fresh = heard.since() >= self.leapt;
-        let has_just_woken = !are_fresh && self.woke == self.steady_since && !self.may_lag;
-        self.may_lag =
-            ours.source >= Source::Copy && !has_just_woken && may_lack_a_stop(&ours, heard);
-        let agreed = note_agreement(&mut ours, heard, self.leapt, &mut self.companions);
+        let has_just_woken =
+            !are_fresh && self.woke == self.steady_since && self.lone_doubt.is_none();
+        self.lone_doubt = lone_clock::judge(&ours, self.ties.confirmed, heard)
+            .filter(|_| ours.source >= Source::Copy && !has_just_woken);
+        // No vote ends before an agreed time, so one that may have jumped could never be taken back.
+        let agreed = match self.lone_doubt {
+            Some(LoneDoubt::MayHaveJumped(_)) => None,
+            _ => note_agreement(&mut ours, heard, self.leapt, &mut self.companions),
+        };
+        self.outvoted.note_agreement(agreed);
         // Our wall clock was not paused with the peer that we copied.
         let is_borne_out =
             ours.source == Source::Copy && heard.own_wall().distance(ours.date()) <= GAP_MIN;
-        if ours.source != Source::Floor && (agreed.is_some() && !self.may_lag || is_borne_out) {
-            (ours.source, self.may_lag) = (Source::Own, false);
+        if ours.source != Source::Floor
+            && (agreed.is_some() && self.lone_doubt.is_none() || is_borne_out)
+        {
+            (ours.source, self.lone_doubt) = (Source::Own, None);
         }
         if are_fresh && ours.source == Source::Own {
             self.rival.note(&ours, heard);
@@ -219,9 +238,13 @@ impl ClusterClock {
         if ours.agreed > before.agreed {
             self.rival.overrule(&mut ours);
         }
-        let is_measured = ours.source != Source::Floor
-            && self.follow_walls(&mut ours, heard, are_fresh && !is_tied);
-        self.ties.note_lead(is_measured.then_some(&ours), agreed, now);
+        let offset = (ours.source != Source::Floor)
+            .then(|| self.follow_walls(&mut ours, heard, are_fresh && !is_tied));
+        self.ties.note_offset(offset.flatten(), agreed, now);
+        let may_lack_a_pause = self.outvoted.suspects_a_pause(heard.own_wall(), heard.wall.1)
+            || heard.peers.iter().any(|it| it.walls.suspects_a_pause);
+        // The pause would count as a part of the next stop.
+        ours.was_synchronised &= !may_lack_a_pause;
         if ours.leaps.total_ms() != before.leaps.total_ms() {
             ours.leaps.until = ours.leaps.until.max(ours.date().earliest.at(now));
         }
@@ -246,6 +269,7 @@ impl ClusterClock {
             ours,
             walls,
             is_in_doubt,
+            may_lack_a_pause,
             steady_since: self.steady_since,
             woke: self.woke,
             is_apart: self.companions.are_partial(),
@@ -260,14 +284,19 @@ impl ClusterClock {
 
     /// Whether our time may lack a stop of all machines, or is one side of a tie.
     fn is_in_doubt(&self) -> bool {
-        self.may_lag
+        self.lone_doubt.is_some()
             || self.ties.undecided.is_some()
             || self.ours.is_some_and(|it| it.source == Source::Floor)
     }
 
     /// Keeps a known time near the wall clocks, and notes what they would show of a later stop.
-    /// Returns whether a majority of them has shown the lead.
-    fn follow_walls(&mut self, ours: &mut Estimate, heard: &Heard, are_fresh: bool) -> bool {
+    /// Returns their offset, if a majority of them has shown it.
+    fn follow_walls(
+        &mut self,
+        ours: &mut Estimate,
+        heard: &Heard,
+        are_fresh: bool,
+    ) -> Option<WallOffset> {
         let (now, date, walls) = (heard.now, ours.date(), heard.walls());
         // Wide bounds may reach the wall clocks though the time lacks a pause. Narrowed to those, it
         // would gain the pause with no leap. So the lead stands as far as the readings allow.
@@ -296,14 +325,15 @@ impl ClusterClock {
             ours.lead += if ours.was_synchronised { span(ahead) } else { Duration::ZERO };
         }
         let is_led = is_vote_sound && synchronised.is_some() && ours.lead >= STEP_MIN;
-        self.led_since = self.led_since.or(Some(now)).filter(|_| is_led && !self.may_lag);
+        self.led_since =
+            self.led_since.or(Some(now)).filter(|_| is_led && self.lone_doubt.is_none());
         // All nodes take the step, so it would put a peer whose time is later ahead of the wall clocks.
         let is_latest =
             !heard.times().any(|it| it.elapsed.earliest - ours.elapsed.latest > LEAP_MIN);
         if self.led_since.take_if(|since| is_latest && now - *since >= STEP_WAIT).is_some() {
             ours.leaps.set_ms += millis(std::mem::take(&mut ours.lead));
         }
-        is_vote_sound && walls.is_some()
+        walls.filter(|_| is_vote_sound).map(|it| WallOffset::measure(ours, it))
     }
 
     /// Sets cluster time to the wall clocks, however far that is, for an operator who asked at
@@ -315,12 +345,16 @@ impl ClusterClock {
         asked: Instant,
         now: Instant,
     ) -> Option<bool> {
-        let after_pause = after_pause || self.may_lag || self.ties.undecided.is_some();
+        let after_pause = after_pause || self.lone_doubt.is_some() || self.ties.undecided.is_some();
         let refusal = (now - asked >= HEARING_TIME).then_some(false);
         let (Some(mut heard), Some(ours)) = (heard, &mut self.ours) else { return refusal };
         heard.peers.retain(|peer| peer.after >= asked);
         let Some(walls) = heard.agreed_walls(false) else { return refusal };
-        if let Some(slower) = self.ties.undecided.take() {
+        let before_a_jump = match self.lone_doubt {
+            Some(LoneDoubt::MayHaveJumped(shown)) => Some(shown),
+            Some(LoneDoubt::MayLackAStop) | None => None,
+        };
+        if let Some(slower) = self.ties.undecided.take().or(before_a_jump) {
             // The faster clock may have jumped. If it has not, the wall clocks show the other's pause.
             ours.elapsed = slower;
         } else if refusal.is_none()
@@ -474,7 +508,19 @@ fn vote(before: Estimate, heard: &Heard, ties: &mut Ties) -> Estimate {
     let leap = ours.elapsed.earliest - trusted.fold(before.elapsed.latest, Ord::max);
     // A stop that a peer has believed is in the sums already. Twice, it would set the stopwatch back.
     let leap = leap.saturating_sub(leaps.believed - before.leaps.believed);
-    if leap > PAUSE_MIN {
+    if leap > PAUSE_MIN && has_followed_walls_into_a_stop(&before, heard) {
+        // We lacked no pause when all machines stopped, so the wall clocks can show that this is the stop.
+        let walls = heard
+            .agreed_walls(true)
+            .map(|it| WallOffset::of(&Estimate { leaps, ..before }).time_of(it));
+        if walls.is_some_and(|it| ours.elapsed.earliest - it.latest <= LEAP_MIN) {
+            ours.leaps.believed += leap;
+        } else if ours.source == Source::Floor {
+            ours = Estimate { leaps, ..before };
+        } else {
+            ours.leaps.disputed = leaps.disputed.max(before.leaps.disputed + leap);
+        }
+    } else if leap > PAUSE_MIN {
         ours.leaps.disputed = leaps.disputed.max(before.leaps.disputed + leap);
     }
     if ours.source == Source::Floor {
@@ -493,6 +539,13 @@ fn vote(before: Estimate, heard: &Heard, ties: &mut Ties) -> Estimate {
         }
     }
     ours
+}
+
+/// Whether our time was by synchronised clocks when we stopped, and no machine that we hear has run on since.
+fn has_followed_walls_into_a_stop(before: &Estimate, heard: &Heard) -> bool {
+    let has_stopped =
+        |it: Estimate| it.source <= Source::Floor || it.stopped + AGREEMENT_SPREAD >= before.agreed;
+    before.source == Source::Floor && before.was_synchronised && heard.times().all(has_stopped)
 }
 
 /// Takes the length of a stop from the wall clocks, if a majority was synchronised at both its ends.
@@ -557,7 +610,14 @@ mod tests {
         let now = Instant::default();
         let peers = (1..).zip(times).map(|(boot, time)| {
             let (time, woke) = (time.map(|it| it.map(|clock| clock.at(now))), Timestamp(0));
-            let report = ClockReport { wall, is_synchronised: true, time, woke, boot };
+            let report = ClockReport {
+                wall,
+                is_synchronised: true,
+                time,
+                woke,
+                boot,
+                walls: WallView::default(),
+            };
             report.read(now, Duration::ZERO, now)
         });
         Heard { now, wall: (wall, true), peers: peers.collect(), voters: 3, nodes: 3 }
@@ -608,7 +668,14 @@ mod tests {
             let (now, wall) = (before.now + since, START + PAUSE + since);
             let time = Some(time(wall, Source::Own).map(|it| it.at(before.now)));
             let (woke, boot) = (Timestamp(0), 1);
-            let running = ClockReport { wall, is_synchronised: true, time, woke, boot };
+            let running = ClockReport {
+                wall,
+                is_synchronised: true,
+                time,
+                woke,
+                boot,
+                walls: WallView::default(),
+            };
             let peers = [&[running.read(now, Duration::ZERO, now)], stopped].concat();
             let heard = Heard { now, wall: (wall, true), peers, ..before.clone() };
             wall - clock.update(&heard, || true).unwrap().at(now).latest
@@ -621,11 +688,15 @@ mod tests {
     /// The other running node's report, which it made at `made` after `after`, and which we read at `now`.
     fn running(made: Timestamp, after: Instant, now: Instant) -> PeerClock {
         let time = Some(time(made, Source::Own).map(|it| it.at(Instant::default())));
-        ClockReport { wall: made, is_synchronised: true, time, woke: Timestamp(0), boot: 1 }.read(
-            after,
-            now - after,
-            now,
-        )
+        ClockReport {
+            wall: made,
+            is_synchronised: true,
+            time,
+            woke: Timestamp(0),
+            boot: 1,
+            walls: WallView::default(),
+        }
+        .read(after, now - after, now)
     }
 
     /// Its last heartbeat before a cut has waited in our socket since the middle of our pause.
@@ -658,7 +729,14 @@ mod tests {
                 let peer = |at: Timestamp| {
                     let time = Some(time(at, Source::Own).map(|it| it.at(now)));
                     let (woke, boot) = (Timestamp(0), 1);
-                    let report = ClockReport { wall, is_synchronised: true, time, woke, boot };
+                    let report = ClockReport {
+                        wall,
+                        is_synchronised: true,
+                        time,
+                        woke,
+                        boot,
+                        walls: WallView::default(),
+                    };
                     report.read(now, Duration::ZERO, now)
                 };
                 let peers = vec![peer(START), peer(third)];

@@ -6,7 +6,7 @@ use kore_model::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{ClockBounds, ClockReading};
-use crate::{LEAP_MIN, Leaps, TimeBounds};
+use crate::{LEAP_MIN, Leaps, TimeBounds, WallOffset};
 
 /// Wall clocks set cluster time only if a majority of them agrees this well.
 pub(crate) const AGREEMENT: Duration = Duration::from_millis(1500);
@@ -50,6 +50,16 @@ pub struct ClockReport {
     pub(crate) woke: Timestamp,
     /// The machine's boot ID, which names its monotonic clock. It is 0 if unknown.
     pub(crate) boot: u64,
+    pub(crate) walls: WallView,
+}
+
+/// What a node has made of the wall clocks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WallView {
+    /// The last after which a majority still had its time.
+    pub offset: Option<WallOffset>,
+    /// See [`crate::outvoted::OutvotedClock::suspects_a_pause`].
+    pub suspects_a_pause: bool,
 }
 
 /// A [`ClockReport`], against our monotonic clock.
@@ -62,6 +72,7 @@ pub struct PeerClock {
     pub(crate) time: Option<Estimate>,
     pub(crate) woke: Timestamp,
     pub(crate) boot: u64,
+    pub(crate) walls: WallView,
 }
 
 /// The clocks that a node has recently read.
@@ -111,8 +122,8 @@ impl ClockReport {
         let read = |time| ClockBounds::read(time, by.min(after + waited), by);
         let wall = read(TimeBounds { earliest: self.wall, latest: self.wall });
         let time = self.time.map(|time| time.map(read));
-        let Self { is_synchronised, woke, boot, .. } = self;
-        PeerClock { after, wall, is_synchronised, time, woke, boot }
+        let Self { is_synchronised, woke, boot, walls, .. } = self;
+        PeerClock { after, wall, is_synchronised, time, woke, boot, walls }
     }
 }
 
@@ -159,6 +170,23 @@ impl Heard {
 
     fn walls_shared_by(&self, count: usize, must_be_synchronised: bool) -> Option<ClockBounds> {
         ClockBounds::shared_by(self.each_wall(must_be_synchronised).collect(), count)
+    }
+
+    pub(crate) fn synchronised_peers(&self) -> impl Iterator<Item = ClockBounds> {
+        self.peers.iter().filter(|it| it.is_synchronised).map(|it| it.wall)
+    }
+
+    /// Each node's time and offset, with ours.
+    pub(crate) fn offsets(
+        &self,
+        ours: &Estimate,
+        offset: Option<WallOffset>,
+    ) -> impl Iterator<Item = (Estimate, Option<WallOffset>)> + Clone {
+        let peers = self.peers.iter().filter_map(|it| Some((it.time?, it.walls.offset)));
+        let epoch = ours.leaps.epoch;
+        peers
+            .chain([(*ours, offset)])
+            .map(move |(time, it)| (time, it.filter(|it| it.is_of(epoch))))
     }
 
     pub(crate) fn each_wall(

@@ -20,6 +20,8 @@ pub struct NodeTime {
     pub(crate) walls: ClockBounds,
     /// Whether this time has ceased to be known.
     pub(crate) is_in_doubt: bool,
+    /// Whether some node has run through what seems to be a pause of the majority.
+    pub(crate) may_lack_a_pause: bool,
     /// Our elapsed time has had no leap since it was this.
     pub(crate) steady_since: Timestamp,
     /// It was this when it last made up for a pause.
@@ -46,6 +48,7 @@ impl NodeTime {
             ours,
             walls,
             is_in_doubt: false,
+            may_lack_a_pause: false,
             steady_since: wall,
             woke: Timestamp::default(),
             is_apart: false,
@@ -70,9 +73,11 @@ impl NodeTime {
         self.is_in_doubt
     }
 
-    /// Whether cluster time is known, and the wall clocks are near it.
+    /// Whether cluster time is known, the wall clocks are near it, and no node suspects a pause.
     pub fn is_following(&self) -> bool {
-        !self.is_in_doubt && self.ours.date().distance(self.walls) <= TOLERANCE
+        !self.is_in_doubt
+            && !self.may_lack_a_pause
+            && self.ours.date().distance(self.walls) <= TOLERANCE
     }
 
     /// The time by which new request IDs are to be dated, so that no partition finds them too old.
@@ -89,8 +94,13 @@ impl NodeTime {
     /// What a backup must keep, for a restored cluster to go on with this time.
     pub fn origin(&self, now: Instant) -> TimeOrigin {
         let Estimate { leaps, lead, was_synchronised, .. } = self.ours;
-        let behind =
-            if was_synchronised || lead > TOLERANCE { lead } else { TimeOrigin::UNSYNCHRONISED };
+        let behind = if lead > TOLERANCE || was_synchronised && !self.may_lack_a_pause {
+            lead
+        } else if self.may_lack_a_pause {
+            TimeOrigin::IN_DOUBT
+        } else {
+            TimeOrigin::UNSYNCHRONISED
+        };
         let (epoch, reached) = (leaps.epoch, self.at(now).earliest);
         TimeOrigin { epoch, skipped: leaps.skipped(), leaps: leaps.sums(), reached, behind }
     }

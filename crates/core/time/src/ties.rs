@@ -32,8 +32,25 @@ pub struct WallOffset {
 }
 
 impl WallOffset {
-    fn of(ours: &Estimate) -> Self {
+    pub(crate) fn of(ours: &Estimate) -> Self {
         Self { epoch: ours.leaps.epoch, ms: millis(ours.lead) + ours.leaps.set_ms }
+    }
+
+    /// The same, if the wall clocks may be behind.
+    pub(crate) fn measure(ours: &Estimate, walls: ClockBounds) -> Self {
+        Self {
+            ms: Self::of(ours).ms - millis(ours.date().earliest - walls.latest),
+            ..Self::of(ours)
+        }
+    }
+
+    pub(crate) fn is_of(self, epoch: u64) -> bool {
+        self.epoch == epoch
+    }
+
+    /// The elapsed time that these wall clocks show.
+    pub(crate) fn time_of(self, walls: ClockBounds) -> ClockBounds {
+        walls.shift(-self.ms)
     }
 
     fn is_near(self, other: Self) -> bool {
@@ -60,10 +77,14 @@ impl Ties {
         Self { confirmed, ..Self::default() }
     }
 
-    /// `ours` is given if its lead has just been measured. A majority has had our time since `agreed`.
-    pub fn note_lead(&mut self, ours: Option<&Estimate>, agreed: Option<Instant>, now: Instant) {
-        self.measured = ours
-            .map(WallOffset::of)
+    /// `offset` has just been measured. A majority has had our time since `agreed`.
+    pub fn note_offset(
+        &mut self,
+        offset: Option<WallOffset>,
+        agreed: Option<Instant>,
+        now: Instant,
+    ) {
+        self.measured = offset
             .map(|new| self.measured.filter(|(old, _)| old.is_near(new)).unwrap_or((new, now)));
         if let Some((offset, since)) = self.measured
             && (Some(since) < agreed || self.confirmed.is_none_or(|it| it.epoch != offset.epoch))
@@ -92,8 +113,11 @@ impl Ties {
             // A machine that has booted since is on neither side, so its wall clock is a third clock.
             let own_wall = (ours.source < Source::Own).then(|| heard.own_wall());
             let walls = heard.agreed_walls(true).or(own_wall);
-            let offset = self.confirmed.filter(|it| it.epoch == ours.leaps.epoch);
-            let time = walls.map(|it| it.shift(-offset.unwrap_or(WallOffset::of(ours)).ms));
+            // Both sides go by the offset that a majority has had last. By their own, each could win.
+            let offsets = heard.offsets(ours, self.confirmed);
+            let offsets = offsets.filter_map(|(time, it)| Some((time.agreed.moved(it?.ms), it?)));
+            let offset = offsets.max_by_key(|it| it.0).map_or(WallOffset::of(ours), |it| it.1);
+            let time = walls.map(|it| offset.time_of(it));
             let is_shown = |side| time.is_some_and(|it| it.distance(side) < GAP_MIN.min(gap / 2));
             accepted.or(match (is_shown(slower), is_shown(faster)) {
                 (true, false) => Some(slower),

@@ -95,6 +95,7 @@ impl NodeClock {
 
     pub fn update(&mut self, heard: Option<Heard>, cx: &mut Context) {
         let now = cx.now.instant;
+        self.clock.tick(now);
         let answer = self.accept_asked.and_then(|(asked, after_pause)| {
             self.clock.accept(heard.clone(), after_pause, asked, now)
         });

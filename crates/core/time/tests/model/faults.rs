@@ -16,6 +16,8 @@ pub enum Faults {
     OfAMinority,
     /// One machine stops, perhaps with a lying clock. Another is paused, and may be cut off meanwhile. Processes restart.
     Ties,
+    /// NTP slews two machines' clocks while the third's process is down. That returns as one of them stops.
+    Slews,
     /// All machines lose power, with right clocks.
     Stops,
     /// Any faults of any machines, whose kernels admit it when their clocks are wrong.
@@ -37,6 +39,12 @@ pub enum Fault {
     Jump(i64),
     /// Both of its clocks gain so many milliseconds at once.
     Gain(u64),
+    /// NTP moves both of its clocks by so many milliseconds, slowly.
+    Slew(i64),
+    /// Only its monotonic clock gains so many milliseconds.
+    JumpUptime(u64),
+    /// Its kernel calls its clock synchronised from now on, as with `--trust-clock`.
+    Trust,
     LoseDisk,
     Heal,
     /// It wakes or boots, and its wall clock stays wrong.
@@ -79,6 +87,21 @@ impl World {
                 self.run_for(CALM)?;
                 self.require_service()?;
                 self.machines[stopped].ntp = ntp;
+            }
+            Faults::Slews => {
+                self.apply(Fault::Set(Power::Idle), victim);
+                for _ in 0..self.rng.random_range(0..6) {
+                    let (machine, ms) =
+                        (self.rng.random_range(0..3), self.rng.random_range(-20..=20));
+                    for ms in [ms, -ms] {
+                        self.apply(Fault::Slew(ms), machine);
+                        self.run_for(CALM / 4)?;
+                    }
+                }
+                self.apply(Fault::Set(Power::Off), (victim + 1) % 3);
+                self.apply(Fault::Wake, victim);
+                self.run_for(CALM)?;
+                self.require_service()?;
             }
             Faults::Stops => {
                 for fault in [Fault::Set(Power::Off), Fault::Heal] {
@@ -137,6 +160,9 @@ impl World {
             Fault::Isolate => machine.is_isolated = true,
             Fault::Jump(error_ms) => machine.wall_error_ms = error_ms,
             Fault::Gain(ms) => machine.gain(Duration::from_millis(ms)),
+            Fault::Slew(ms) => machine.slew_ms += ms,
+            Fault::JumpUptime(ms) => machine.jump_uptime(Duration::from_millis(ms)),
+            Fault::Trust => machine.ntp = Ntp::Lying,
             Fault::Wake => machine.start(),
             Fault::Heal => {
                 (machine.is_isolated, machine.wall_error_ms) = (false, 0);

@@ -9,6 +9,8 @@ use kore_time::{
 
 const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// An honest kernel does not notice a smaller error. It is under one step of a pause.
+const SYNCHRONISED_MS: i64 = 45;
 const ECHO_AGE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +37,8 @@ pub struct Machine {
     pub is_isolated: bool,
     pub ntp: Ntp,
     pub wall_error_ms: i64,
+    /// What NTP has yet to add to both clocks, at a millisecond in each step.
+    pub slew_ms: i64,
     /// The time that the node last announced.
     pub time: Option<NodeTime>,
     pub checkers: Checkers,
@@ -57,6 +61,7 @@ impl Machine {
             is_isolated: false,
             ntp,
             wall_error_ms: 0,
+            slew_ms: 0,
             time: None,
             checkers: Checkers::new(Instant(0)),
             entries: 0,
@@ -84,7 +89,12 @@ impl Machine {
 
     pub fn pass(&mut self, span: Duration) {
         match self.power {
-            Power::Running | Power::Idle => self.uptime += span,
+            Power::Running | Power::Idle => {
+                let step_ms = self.slew_ms.signum();
+                self.uptime += Duration::from_millis((span.as_millis() as i64 + step_ms) as u64);
+                (self.slew_ms, self.wall_error_ms) =
+                    (self.slew_ms - step_ms, self.wall_error_ms + step_ms);
+            }
             Power::Paused => self.wall_error_ms -= span.as_millis() as i64,
             Power::Off => {}
         }
@@ -93,6 +103,10 @@ impl Machine {
     pub fn gain(&mut self, span: Duration) {
         self.uptime += span;
         self.wall_error_ms += span.as_millis() as i64;
+    }
+
+    pub fn jump_uptime(&mut self, span: Duration) {
+        self.uptime += span;
     }
 
     pub fn start(&mut self) {
@@ -141,6 +155,7 @@ impl Machine {
     }
 
     pub fn update(&mut self, now: Duration) {
+        self.clock.tick(self.instant());
         if let Some(heard) = self.heard(now) {
             self.time = self.clock.update(&heard, || self.is_founder).or(self.time);
             if self.clock.has_outdated(self.saved.as_ref()) {
@@ -173,6 +188,7 @@ impl Machine {
     }
 
     pub fn is_synchronised(&self) -> bool {
-        self.ntp == Ntp::Lying || self.ntp == Ntp::Honest && self.wall_error_ms == 0
+        self.ntp == Ntp::Lying
+            || self.ntp == Ntp::Honest && self.wall_error_ms.abs() <= SYNCHRONISED_MS
     }
 }

@@ -3,6 +3,7 @@
 
 mod faults;
 mod machine;
+mod ordinary;
 mod stories;
 mod world;
 
@@ -35,6 +36,11 @@ fn with_one_faulty_machine_at_a_time_no_lifetime_ends_early_or_late() {
 #[test]
 fn with_one_machine_down_ntp_finds_any_pause_of_another() {
     assert_holds(Faults::Ties);
+}
+
+#[test]
+fn slews_of_ntp_need_no_operator_beside_a_dead_machine() {
+    assert_holds(Faults::Slews);
 }
 
 #[test]

@@ -43,6 +43,8 @@ struct Lifetime {
     due: Duration,
     /// How much later it may be shown.
     grace: Duration,
+    /// Whether it must be deleted on time, with no doubt.
+    is_punctual: bool,
 }
 
 struct Leader {
@@ -62,7 +64,8 @@ pub struct World {
     /// When the nodes last served by one time, or a fault began or ended.
     pub apart_since: Duration,
     bug: Option<Bug>,
-    faults: Faults,
+    /// They decide what is excused.
+    pub faults: Faults,
     pub now: Duration,
     /// The time during which some machine's clocks have run.
     measured: Duration,
@@ -108,7 +111,7 @@ impl World {
         }
     }
 
-    fn begin(&mut self, faults: Faults) -> Verdict {
+    pub fn begin(&mut self, faults: Faults) -> Verdict {
         self.faults = faults;
         if faults == Faults::AnyWithLies || self.bug == Some(Bug::TrustsEveryClock) {
             self.machines.iter_mut().for_each(|it| it.ntp = Ntp::Lying);
@@ -126,14 +129,25 @@ impl World {
     /// Plays these faults. Each strikes some machines, and is followed by so many milliseconds.
     pub fn play(mut self, faults: Faults, story: &[(Fault, &[usize], u64)]) -> Verdict {
         self.begin(faults)?;
-        for &(fault, machines, then_ms) in story {
-            machines.iter().for_each(|&machine| self.apply(fault, machine));
-            self.run_for(Duration::from_millis(then_ms))?;
-        }
+        self.go_on(story)?;
         self.finish()
     }
 
-    fn finish(mut self) -> Verdict {
+    pub fn go_on(&mut self, story: &[(Fault, &[usize], u64)]) -> Verdict {
+        story.iter().try_for_each(|&(fault, machines, then_ms)| {
+            machines.iter().for_each(|&machine| self.apply(fault, machine));
+            self.run_for(Duration::from_millis(then_ms))
+        })
+    }
+
+    /// The present keys that have this long to live must be deleted on time.
+    pub fn require_punctual_keys(&mut self, left: Duration) {
+        self.lifetimes
+            .iter_mut()
+            .for_each(|it| it.is_punctual = it.is_key && it.due > self.now + left);
+    }
+
+    pub fn finish(mut self) -> Verdict {
         self.heal()?;
         let is_exact = self.faults.are_survived_exactly();
         if is_exact {
@@ -204,9 +218,9 @@ impl World {
         })
     }
 
-    /// With honest NTP, the nodes that run need no operator.
+    /// With NTP, the nodes that run need no operator.
     pub fn require_service(&self) -> Verdict {
-        let waits = |it: &Machine| it.ntp == Ntp::Honest && it.is_reachable() && !it.knows_time();
+        let waits = |it: &Machine| it.ntp != Ntp::Absent && it.is_reachable() && !it.knows_time();
         self.require(!self.machines.iter().any(waits), || "a doubt never ended".into())
     }
 
@@ -339,7 +353,14 @@ impl World {
         let span = Duration::from_millis(self.rng.random_range(1..LIFETIME_MAX_MS));
         let (version, expires, grace) = (self.version, self.time.latest + span, self.now - asked);
         for (is_key, began) in [(true, asked), (false, measured)] {
-            self.lifetimes.push(Lifetime { is_key, version, expires, due: began + span, grace });
+            self.lifetimes.push(Lifetime {
+                is_key,
+                version,
+                expires,
+                due: began + span,
+                grace,
+                is_punctual: false,
+            });
         }
     }
 
@@ -387,6 +408,10 @@ impl World {
                 (it.due.saturating_sub(now), it.is_key && self.faults == Faults::AnyWithLies);
             self.require(early <= ERROR_MAX || is_excused, || {
                 format!("{what} ended early, by {early:?}")
+            })?;
+            let late = now.saturating_sub(it.due);
+            self.require(late <= DOUBT_MIN || !it.is_punctual, || {
+                format!("a key was deleted late, by {late:?}")
             })
         })
     }
