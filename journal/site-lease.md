@@ -45,7 +45,7 @@ A request may begin under the lease and end after it, as in a node that was paus
 |---|---|
 | A promotion cannot reach one machine | That machine renews on, and counts for nothing without the others. |
 | It can reach none | It fails. `--site-is-stopped` is an operator's word. |
-| A machine restarts | It keeps its token and its seat, and reads the store before it renews. So it cannot start in an outage of the store. |
+| A machine restarts | It keeps its token and its seat, and reads the store before it renews. In an outage of the store it [goes on from its memory](bugs/bug-9416-standby-cannot-restart-in-an-outage.md). |
 | A machine gets a new directory | It takes the next seat. The old one counts until `follow` has told every node. |
 | Two standbys at one location | Only the first renews. Only one is promoted, by an object that is written once. Both used to be. |
 | Two locations | The site needs both leases, so either promotion stops it. They share no store, so only the first in the map is promoted with no operator's word. See below. |
@@ -56,16 +56,16 @@ A request may begin under the lease and end after it, as in a node that was paus
 
 ## What it assumes
 
-- The clocks' rates differ by under a tenth, and no node is paused with its monotonic clock.
+- The clocks' rates differ by under a tenth, and no node is paused while [no clock shows it](bugs/bug-9402-paused-site-outlives-its-lease.md).
 - No two copies of a standby's directory run. They would have the same seat. Nor is a location copied: a request in a replica of the bucket stops nobody.
-- Nobody promotes between `forget` with no location and the next time that `follow` has reached the store and every node. The store was away, so it still says that the terms are obeyed.
-  No rule exists: the command is for a site that reaches neither the store nor the standby, so neither can hear of it.
+- Nobody promotes between `forget` with no location and the next time that `follow` has reached the store and every node. The store still says that the terms are obeyed,
+  [unless the standby reaches the site](bugs/bug-9403-promotion-after-a-bare-forget.md). If it does not, the run reads to both like one with no `forget`.
 - No node goes back to a disk from before the terms. `recover` alone does not take them back: every node had them, and the control group's leader logs its node's map if that is newer.
 
 ## Several locations
 
 At first two locations could both be promoted, even by two planned switches that each said that nothing was lost. The map is all that they share, and it orders the leases and the fences.
-A location has a *rival* if the map's first lease or first fence is another's. `follow` stores that with the obeyed terms and with each fenced point, and `promote` then refuses without `--no-other-promoted`.
+A location has a *rival* if the map's first lease or first fence is another's. `follow` stores that in the site's record and with each fenced point. `promote` needs [one of them to show no rival](bugs/bug-9401-no-record-passes-for-no-rival.md), or `--no-other-promoted`.
 
 Two locations cannot both decide with no rival. The first lease stays first until its location is forgotten, which deletes its record and refuses during a promotion. The first fence stays first until its promotion is cancelled.
 A lease that comes after a fence has that fence for its rival. Letting a cluster have only one lease would be less code, but a second standby could then take over from a cut-off site only once that was switched off.

@@ -11,5 +11,4 @@
 - **Fixed apart.** Four libraries hid a page's `expiries_in_doubt`: see [bug 2404](bug-2404-libraries-hide-doubtful-expiries.md).
 - **Test.** `a_key_that_is_put_between_a_pause_and_a_power_cut_is_not_scanned_with_an_early_expiry` is expected to fail.
 
-**It is wider than that.** An independent test paused two of three machines for 20 s, with no NTP. Keys that were put afterwards were exported 20 s early, with no reboot, as [bug 3108](bug-3108-paused-majority-sets-the-rest-back.md) sets the third machine back.
-Since the fix of [bug 5201](bug-5201-one-reboot-moves-a-timer.md), that is also so if the third is away and the two reboot.
+**It was wider than that.** With no reboot, an export after a pause of most machines was early too. That part is [fixed](bug-9407-export-after-a-pause.md).

@@ -42,7 +42,9 @@ pub use recovery::{
     SurvivorReports,
 };
 pub use rights::{Grant, Permission, Right, Scope};
-pub use standby::{Grantor, Seat, SiteLeaseId, SiteLeaseTerms, StandbyChange, StandbyState};
+pub use standby::{
+    Grantor, LeaseEnd, Seat, SiteLeaseId, SiteLeaseTerms, StandbyChange, StandbyState,
+};
 pub use stream_change::StreamChange;
 pub use stream_growth::StreamGrowth;
 pub use tears::Tears;

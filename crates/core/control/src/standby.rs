@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kore_model::{FenceChange, Instant, NotAttempted, PromotionId};
+use kore_model::{FenceChange, Instant, NotAttempted, PromotionId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::MetadataChange;
@@ -32,6 +32,13 @@ pub struct SiteLeaseTerms {
     pub length: Duration,
     /// For each node of the standby, the first [`Seat::holder`] that still counts, or 0 if it is absent. None ever falls.
     pub holders: Vec<u32>,
+}
+
+/// When a node's site leases end. Either clock ends them, since a pause of the machine may stop the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeaseEnd {
+    pub instant: Instant,
+    pub wall: Timestamp,
 }
 
 /// One directory's place among those that renew a site lease.
@@ -63,7 +70,7 @@ pub enum StandbyChange {
 }
 
 impl SiteLeaseTerms {
-    pub fn admits(&self, seat: Seat) -> bool {
+    fn admits(&self, seat: Seat) -> bool {
         self.holders.get(seat.node).is_none_or(|&first| seat.holder >= first)
     }
 }
@@ -77,23 +84,38 @@ impl StandbyState {
         self.leases.iter().find(|it| it.id == id)
     }
 
-    /// Whether another location took its lease or raised its fence before the one that has these.
+    /// The terms under which this grant counts, if it is a standby's and does.
+    pub fn admitting(&self, grantor: &Grantor) -> Option<&SiteLeaseTerms> {
+        let Grantor::Standby { lease, seat, .. } = *grantor else { return None };
+        self.lease(lease).filter(|it| it.admits(seat))
+    }
+
+    /// Whether another location took its lease or raised its fence before the one that has this lease, and
+    /// whose last request is `fence`.
     /// That one may be promoted with no word to this, since the two share no store.
     pub fn has_rival(&self, lease: Option<SiteLeaseId>, fence: Option<PromotionId>) -> bool {
         self.leases.first().is_some_and(|it| Some(it.id) != lease)
-            || self.fenced_for.first().is_some_and(|&it| Some(it) != fence)
+            || self
+                .fenced_for
+                .first()
+                .is_some_and(|&it| !fence.is_some_and(|ours| ours.supersedes(it)))
     }
 
     /// Whether the standby may be serving, for all that a node knows whose leases last until `lease_ends`.
-    pub fn has_lapsed(&self, lease_ends: Instant, now: impl FnOnce() -> Instant) -> bool {
-        self.exists && now() >= lease_ends
+    pub fn has_lapsed(
+        &self,
+        lease_ends: LeaseEnd,
+        now: impl FnOnce() -> (Instant, Timestamp),
+    ) -> bool {
+        let is_over = |(instant, wall)| instant >= lease_ends.instant || wall >= lease_ends.wall;
+        self.exists && is_over(now())
     }
 
     /// Why such a node may show a client no data, if it may not.
     pub fn refusal(
         &self,
-        lease_ends: Instant,
-        now: impl FnOnce() -> Instant,
+        lease_ends: LeaseEnd,
+        now: impl FnOnce() -> (Instant, Timestamp),
     ) -> Option<NotAttempted> {
         match self.is_fenced() {
             true => Some(FenceChange::refusal()),

@@ -56,7 +56,7 @@ pub(crate) struct WorkerState {
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
     pub is_stopping: bool,
-    pub site_lease_ends: Instant,
+    pub site_lease_ends: kore_control::LeaseEnd,
     /// What all the node's replicas lately kept for continuous backups.
     pub backup_log_bytes: usize,
     /// Whether this iteration ends in [`crate::Worker::relay`].
@@ -109,7 +109,7 @@ impl WorkerState {
             catching_up_until: Instant::default(),
             catch_up: CatchUpBudget::default(),
             is_stopping: false,
-            site_lease_ends: Instant::default(),
+            site_lease_ends: Default::default(),
             backup_log_bytes: 0,
             is_mid_round: false,
             health: PeerHealth::default(),
@@ -169,7 +169,10 @@ impl Context<'_> {
 
     /// Why we may serve no client, if the standby is taking over or may have.
     pub fn site_refusal(&self) -> Option<NotAttempted> {
-        self.state.map.standby.refusal(self.state.site_lease_ends, || self.now.instant)
+        self.state
+            .map
+            .standby
+            .refusal(self.state.site_lease_ends, || (self.now.instant, self.now.wall))
     }
 
     /// Whether we must change no data, for that reason.
@@ -178,7 +181,10 @@ impl Context<'_> {
     }
 
     pub fn has_site_lease_lapsed(&self) -> bool {
-        self.state.map.standby.has_lapsed(self.state.site_lease_ends, || self.now.instant)
+        self.state
+            .map
+            .standby
+            .has_lapsed(self.state.site_lease_ends, || (self.now.instant, self.now.wall))
     }
 
     /// A request may have begun under the lease, and then waited through a promotion. A fence hides no

@@ -334,7 +334,7 @@ pub enum Effect {
         as_of: Instant,
     },
     /// The node's site leases now end at this instant. It comes ahead of a map that changes that.
-    SiteLease(Instant),
+    SiteLease(kore_control::LeaseEnd),
     /// Says whether a node is now near its memory limit, for the group coordinator.
     ShortOfMemory(NodeId, bool),
     /// Passes on a node's last [`Input::StagingRoom`].

@@ -78,7 +78,7 @@ pub(crate) enum LocalMessage {
     /// No neighbour's heartbeats reach this node, or some do again.
     Unreachable(bool),
     /// The node's site lease now ends at this instant.
-    SiteLease(Instant),
+    SiteLease(kore_control::LeaseEnd),
     /// The sum of what the shards keep for continuous backups.
     BackupLogBytes(usize),
     /// Asks a shard for a `LoadReport`. Only a timed probe wakes the shard.

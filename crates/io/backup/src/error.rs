@@ -61,6 +61,12 @@ pub enum Error {
     Promoting,
     #[error("the old cluster has an earlier standby at another location, which may be promoted")]
     OtherLocation,
+    #[error(
+        "the old cluster is not known to need this location's lease, so it may have a standby at another, which may be promoted"
+    )]
+    MayHaveRival,
+    #[error("that location has the continuous backup of another cluster than the one that answers")]
+    NotOurLocation,
     #[error("a standby with other flags has been promoted from that location, and may be serving")]
     OtherPromoted,
     #[error(
@@ -78,6 +84,8 @@ pub enum Error {
     Stalled(String),
     #[error("the object store failed: {0}")]
     Store(#[from] object_store::Error),
+    #[error("cannot record in the data directory whether it may renew: {0}")]
+    Memory(std::io::Error),
     #[error("cannot write the data directory: {0}")]
     Disk(#[from] kore_storage::Error),
 }

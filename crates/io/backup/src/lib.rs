@@ -28,11 +28,13 @@ mod standby;
 mod tiering;
 
 pub use create::{Options, create};
+pub use dates::SKEW_MAX;
 pub use error::Error;
 pub use load::{Verified, verify};
 pub use log::{
-    ChosenCut, LeaseWait, LeasedSite, LogStart, OnDamage, Promoter, Promotion, Renewer, Schedule,
-    SiteLease, StandbyCursor, StandbyStep, Window, follow, forget_standby,
+    ChosenCut, LeaseWait, LeasedSite, LogStart, OnDamage, Promoter, Promotion, Renewal,
+    RenewalMemory, Renewer, Schedule, SiteLease, StandbyCursor, StandbyStep, Window, follow,
+    forget_standby,
 };
 pub use manifest::{Manifest, Object};
 pub use regroup::Regrouping;

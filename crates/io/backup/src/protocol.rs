@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use kore_control::{ClusterMap, Grantor, StandbyChange};
+use kore_control::{ClusterMap, Grantor, SiteLeaseId, StandbyChange};
 use kore_model::{
     CutId, CutRequest, CutResponse, Offset, PartitionId, RaftGroupId, StreamId, TimeOrigin,
 };
@@ -34,8 +34,11 @@ pub enum NodeRequest {
     /// Has the control group's leader change the map. Any node is done once its map has that.
     Standby(StandbyChange),
     Ticket,
-    /// Extends the node's site lease from this ticket. A follower's is done once the node's map has its terms.
+    /// Extends the node's site lease from this ticket. It is done once the node's map has a follower's terms,
+    /// and only if the map admits a standby's seat.
     GrantLease(LeaseTicket, Grantor),
+    /// Asks whether the node serves only under this lease.
+    NeedsLease(SiteLeaseId),
 }
 
 /// A node's answer to a [`NodeRequest`].
@@ -71,6 +74,7 @@ pub enum NodeResponse {
     AcceptedGap {
         end: Offset,
     },
+    NeedsLease(bool),
 }
 
 /// An instant in one node's process. It keeps a late request from granting a site lease.
@@ -122,7 +126,7 @@ impl NodeRequest {
     pub fn needs_right_to_fence(&self) -> bool {
         match self {
             Self::Steps(steps) => steps.iter().any(|(_, step)| step.changes_fence()),
-            Self::Standby(_) | Self::Ticket | Self::GrantLease(..) => true,
+            Self::Standby(_) | Self::Ticket | Self::GrantLease(..) | Self::NeedsLease(_) => true,
             Self::Map
             | Self::ReadFile(_)
             | Self::ReadEvents(_)

@@ -33,6 +33,9 @@ pub struct Repository {
 }
 
 impl Repository {
+    /// Objects that a bare mount point lacks. A location of an earlier release has only its follower's claim.
+    pub const WITNESSES: &[&str] = &[MARKER, "log/follower"];
+
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         Self { store, warn: |_| {}, needs_marker: false }
     }
@@ -116,12 +119,19 @@ impl Repository {
         self.confirm(&started).await?;
         // The volume may have gone before the first write.
         self.require_marker().await?;
-        self.check_listing(manifest).await.map_err(|error| match error {
-            Error::Damaged { .. } => Error::Vanished(format!("every object of {}", manifest.name)),
-            other => other,
-        })?;
+        let confirm_objects = async || {
+            self.check_listing(manifest).await.map_err(|error| match error {
+                Error::Damaged { .. } => {
+                    Error::Vanished(format!("every object of {}", manifest.name))
+                }
+                other => other,
+            })
+        };
+        confirm_objects().await?;
         self.write(&path, seal(manifest)).await?;
+        // A repeated write may have left any one object beneath the volume too.
         self.confirm(&started).await?;
+        confirm_objects().await?;
         self.confirm(&path).await
     }
 

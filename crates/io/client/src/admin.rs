@@ -338,6 +338,20 @@ impl Client {
         Ok(description.await?.leaders)
     }
 
+    /// Cluster time, from the first member that knows it.
+    #[doc(hidden)]
+    pub async fn cluster_time(&self) -> Option<kore_model::Timestamp> {
+        let map = self.map();
+        let ask = |(node, _)| {
+            GrpcClient::ask(self.driver.member(&map, node), self.timeout, |it| {
+                it.describe(u64::MAX)
+            })
+        };
+        let answers =
+            stream::iter(Vec::from_iter(map.nodes().map(ask))).buffer_unordered(ASKED_AT_ONCE);
+        answers.filter_map(|it| std::future::ready(it.ok().and_then(|it| it.time))).next().await
+    }
+
     /// Like [`Self::leaders_at`], for a member, on the connection that the client keeps.
     #[doc(hidden)]
     pub async fn leaders_on(&self, node: NodeId) -> Option<Vec<Leadership>> {

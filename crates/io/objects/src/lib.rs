@@ -13,9 +13,11 @@
 
 mod answers;
 mod bucket;
+mod mount;
 mod profile;
 mod transport;
 mod unfinished;
+mod volume;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -31,9 +33,11 @@ use thiserror::Error;
 use url::Url;
 
 use self::bucket::S3Bucket;
+use self::mount::LocalMount;
 use self::profile::AwsProfile;
 use self::transport::S3Connector;
 pub use self::unfinished::UnfinishedWrites;
+pub use self::volume::{HeldDirectory, MountPoint, Volume};
 
 /// Credentials are not among these, because a URL ends up in logs and in the list of processes.
 const S3_SETTINGS: [&str; 3] = ["endpoint", "region", "virtual_hosted_style_request"];
@@ -110,13 +114,24 @@ pub fn open_with(
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
     if let Some(path) = directory(location) {
-        return open_directory(&path, if_missing);
+        return Ok(files_in(&absolute(&path, if_missing)?)?);
     }
     let url = Url::parse(location).map_err(|_| OpenError::BadUrl)?;
     match url.scheme() {
         "s3" => open_s3(&url, stall_timeout, variables),
         _ => Err(OpenError::BadUrl),
     }
+}
+
+/// Like [`open`], but a directory is a [`Volume`] with these witnesses.
+pub fn open_witnessed(
+    location: &str,
+    if_missing: IfMissing,
+    stall_timeout: Duration,
+    witnesses: &'static [&'static str],
+) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    let Some(path) = directory(location) else { return open(location, if_missing, stall_timeout) };
+    Ok(Arc::new(Volume::new(Arc::new(LocalMount(absolute(&path, if_missing)?)), witnesses)))
 }
 
 /// The directory that a location names, if it names one.
@@ -128,16 +143,18 @@ pub fn directory(location: &str) -> Option<PathBuf> {
     Url::parse(location).ok().filter(|it| it.scheme() == "file")?.to_file_path().ok()
 }
 
-fn open_directory(path: &Path, if_missing: IfMissing) -> Result<Arc<dyn ObjectStore>, OpenError> {
+fn absolute(path: &Path, if_missing: IfMissing) -> Result<PathBuf, OpenError> {
     let absolute = match if_missing {
         IfMissing::Create => std::fs::create_dir_all(path).and_then(|()| path.canonicalize()),
         IfMissing::Fail => std::fs::read_dir(path).and_then(|_| path.canonicalize()),
         IfMissing::Ignore => without_parent_parts(path),
     };
-    let absolute = absolute.map_err(|cause| OpenError::Directory { path: path.into(), cause })?;
-    let prefix = object_store::path::Path::from_absolute_path(absolute);
-    let files = LocalFileSystem::new().with_fsync(true);
-    Ok(Arc::new(PrefixStore::new(files, prefix.map_err(object_store::Error::from)?)))
+    absolute.map_err(|cause| OpenError::Directory { path: path.into(), cause })
+}
+
+fn files_in(absolute: &Path) -> object_store::Result<Arc<dyn ObjectStore>> {
+    let prefix = object_store::path::Path::from_absolute_path(absolute)?;
+    Ok(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)))
 }
 
 /// Makes the path absolute, and looks at it only as far as its last `..`.

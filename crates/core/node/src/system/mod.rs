@@ -324,6 +324,7 @@ impl SystemWorker {
             }
             Input::GrantSiteLease { as_of, grantor } => {
                 let map = cx.state.map.clone();
+                self.site_leases.watch_clocks(cx.now, None);
                 self.site_leases.grant(&grantor, as_of.min(cx.now.instant), &map.standby);
                 self.announce_site_lease(&map, cx);
             }
@@ -575,7 +576,11 @@ impl SystemWorker {
                 replica.tick(false, cx);
                 replica.advance_leader_transfer(true);
             });
-            self.clock.update(self.neighbours.clocks(cx), cx);
+            let (heard, map) = (self.neighbours.clocks(cx), cx.state.map.clone());
+            // The shards must hear what a pause leaves of the lease before they hear the time.
+            self.site_leases.watch_clocks(cx.now, heard.as_ref().zip(cx.state.clock.as_ref()));
+            self.announce_site_lease(&map, cx);
+            self.clock.update(heard, cx);
             self.confirm_map(cx);
             self.check_map_for_lone_replicas(cx);
             self.trust.tick();

@@ -40,6 +40,11 @@ impl StandbyCopies {
         missing.into_values().max() == Some(0)
     }
 
+    /// The date of the latest cut that a node has reached.
+    pub fn newest(&self) -> Option<Timestamp> {
+        self.0.iter().map(|it| it.taken).max()
+    }
+
     /// Whether some node may have to load this base, to reach the cut of this date in its series.
     pub fn need(&self, base: &Manifest, cut: Timestamp) -> bool {
         // Only the points after the base are checked, so an earlier copy may be stuck before it.

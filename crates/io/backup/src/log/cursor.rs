@@ -3,11 +3,12 @@
 //! - A machine is promoted only with every group at exactly the decided cut.
 //! - It looks for a request *after* it has listed the points that it is about to apply, so it does not
 //!   pass the newest cut that a promotion then finds.
-//! - It gives up its copy only for a base that leads further, and that it has found sound or must load.
+//! - It gives up its copy only for a base that leads further or has events that it lacks, and that it has found sound or must load.
 
 use kore_control::ClusterMap;
 use kore_model::{LogEnd, Name, NodeId, Timestamp};
 
+use super::gaps::BaseGaps;
 use super::hashes::CheckedObjects;
 use crate::{ChosenCut, Error, Manifest, Promotion, Repository};
 
@@ -19,6 +20,8 @@ pub struct StandbyCursor {
     /// A step that failed may have taken some groups as far as this.
     furthest: LogEnd,
     checked: CheckedObjects,
+    gaps: BaseGaps,
+    unfit: Vec<Name>,
 }
 
 /// What became of one step.
@@ -47,7 +50,8 @@ impl StandbyCursor {
             _ => checked.add_base(repository, base).await.map(|()| true),
         };
         let at = repository.find_cut_from(cut, is_fit).await?;
-        Ok(Self { furthest: at.position(), at, checked: CheckedObjects::default() })
+        let (furthest, gaps, unfit) = (at.position(), BaseGaps::of(&at), unfit.into());
+        Ok(Self { furthest, at, checked: CheckedObjects::default(), gaps, unfit })
     }
 
     pub fn at(&self) -> &Manifest {
@@ -62,7 +66,11 @@ impl StandbyCursor {
         mut apply: impl AsyncFnMut(&Manifest) -> Result<(), Error>,
     ) -> Result<StandbyStep, Error> {
         let newest = repository.newest_time_after(self.at.taken).await?;
-        let (until, decided) = match repository.promotion().await? {
+        let promotion = repository.promotion().await?;
+        if !self.gaps.is_empty() && self.has_fuller_base(repository, promotion).await? {
+            return Ok(StandbyStep::NeedsBase);
+        }
+        let (until, decided) = match promotion {
             Some(Promotion::Decided(_, cut))
                 if cut.is_that_of(&self.at) && self.furthest == self.at.position() =>
             {
@@ -93,6 +101,30 @@ impl StandbyCursor {
             None => self.has_sound_replacement(repository, stuck.is_err()).await?,
         };
         if has_base { Ok(StandbyStep::NeedsBase) } else { stuck }
+    }
+
+    /// Whether a new copy would begin from a sound base that has events of our gaps.
+    async fn has_fuller_base(
+        &mut self,
+        repository: &Repository,
+        promotion: Option<Promotion>,
+    ) -> Result<bool, Error> {
+        let Self { gaps, unfit, checked, .. } = self;
+        let decided = match promotion {
+            Some(Promotion::Decided(_, cut)) => Some(cut),
+            Some(Promotion::Requested(_) | Promotion::Cancelled(_)) | None => None,
+        };
+        let check = async {
+            let time = decided.map_or(Repository::LATEST, |it| it.taken);
+            let base = repository.newest_of(repository.base_names().await?, time).await?;
+            let base = base.filter(|it| gaps.are_filled_by(it) && !unfit.contains(&it.name));
+            let Some(base) = base else { return Ok(false) };
+            checked.add_base(repository, &base).await?;
+            let found = repository.extend(base, time).await?;
+            checked.add_log(repository, &found).await?;
+            Ok(decided.is_none_or(|it| it.is_that_of(&found)))
+        };
+        Ok(repository.unless_damaged(check.await)? == Some(true))
     }
 
     /// Our copy may be the only sound one, so this reads all that a new one would need.

@@ -13,6 +13,7 @@ use futures::future::{join, join_all, select};
 use kore_control::{ClusterMap, Grantor, SiteLeaseId, SiteLeaseTerms, StandbyChange};
 use kore_model::{CutRequest, CutResponse, FenceChange};
 
+use super::lease::SiteRecord;
 use crate::protocol::{NodeRequest, NodeResponse};
 use crate::session::{STEP_TIMEOUT, Session};
 use crate::{Error, LeasedSite, Options, Progress, Promotion, Repository, SiteLease, Source};
@@ -88,29 +89,51 @@ impl<S: Source> Session<'_, S> {
         }
         let lease = match repository.site_lease().await? {
             Some(lease) => lease,
-            // An earlier release's standby wrote only its mark.
-            None => {
+            // An earlier release's standby wrote only its mark. A `forget` deletes that before the lease.
+            None if repository.has_standby().await? => {
                 let id = SiteLeaseId(self.source.random());
                 repository.add_lease(SiteLease { id, length: SiteLease::DEFAULT_LENGTH }).await?
             }
+            None => return Ok(None),
         };
         let seats = repository.unless_damaged(repository.seats(lease).await)?.unwrap_or_default();
         let holders = seats.iter().map(|it| it.len().saturating_sub(1) as u32).collect();
         let terms = SiteLeaseTerms { id: lease.id, length: lease.length, holders };
+        let site_of = async |map: &ClusterMap| {
+            // The fence may be our own, even that of a request which has come since `last_step`.
+            let request =
+                if map.standby.is_fenced() { repository.promotion().await? } else { None };
+            Ok::<_, Error>(LeasedSite {
+                cluster: map.cluster,
+                addresses: map.nodes().map(|(_, it)| it.address.clone()).collect(),
+                terms: terms.clone(),
+                has_rival: map.standby.has_rival(Some(lease.id), request.map(Promotion::id)),
+                lacks_lease: map.standby.lease(lease.id).is_none(),
+            })
+        };
+        let is_new = async |record, site: &LeasedSite| {
+            Ok::<_, Error>(repository.site_record(lease, record).await?.as_ref() != Some(site))
+        };
+        // The standby must be able to find the site before that needs a lease.
+        let site = site_of(&self.map()).await?;
+        if site.lacks_lease && is_new(SiteRecord::Latest, &site).await? {
+            repository.record_site(lease, SiteRecord::Latest, &site).await?;
+        }
         self.grant(repository, &self.map(), (lease, &terms), last_step).await?;
         // A new node needs the lease soon, however rare the points are. A lost control group must not delay the next grant.
         select(pin!(self.latest_map()), pin!(self.source.sleep(lease.period().min(LEASE_TIMEOUT))))
             .await;
         let map = self.map();
-        let addresses = map.nodes().map(|(_, it)| it.address.clone()).collect();
-        let has_rival = map.standby.has_rival(Some(lease.id), None);
-        let site = LeasedSite { cluster: map.cluster, addresses, terms, has_rival };
+        let site = site_of(&map).await?;
+        if is_new(SiteRecord::Latest, &site).await? {
+            repository.record_site(lease, SiteRecord::Latest, &site).await?;
+        }
         // A node that is not in this map begins with a later one, which has the terms too.
-        if map.standby.has(&StandbyChange::RequireLease(site.terms.clone()))
-            && repository.leased_site(lease).await?.as_ref() != Some(&site)
-            && self.grant(repository, &map, (lease, &site.terms), last_step).await?
+        if map.standby.has(&StandbyChange::RequireLease(terms.clone()))
+            && is_new(SiteRecord::Obeyed, &site).await?
+            && self.grant(repository, &map, (lease, &terms), last_step).await?
         {
-            repository.record_site(lease, &site).await?;
+            repository.record_site(lease, SiteRecord::Obeyed, &site).await?;
         }
         Ok(Some(lease))
     }

@@ -7,7 +7,7 @@
 //! A location has one follower, the last to have started. Two would store two series, and a restore
 //! would choose that of the newest base, even if its follower had stopped long ago.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -20,6 +20,7 @@ use kore_model::{Instant, SeriesId, Timestamp};
 use object_store::path::Path;
 
 use super::find::BASE_SUFFIX;
+use super::gaps::BaseGaps;
 use super::point::{LogStart, Point, ROOT};
 use super::ship::Shipper;
 use crate::create::create_in;
@@ -57,6 +58,8 @@ struct Follower<'a, S> {
     newest: Cell<(Timestamp, Timestamp, Instant)>,
     /// The series and the time of the newest base, and when the next is due.
     based: Cell<Option<(SeriesId, Timestamp, Instant)>>,
+    /// What the newest base lacks.
+    gaps: RefCell<BaseGaps>,
 }
 
 /// Backs the cluster up until it refuses, is upgraded past this release, or another follower starts. It fails
@@ -81,7 +84,8 @@ pub async fn follow(
     let dates = CutDates::after(dated.unwrap_or_default()).into();
     let session = Session::new(source, map, options).with_dates(dates);
     let (start, newest, based) = Default::default();
-    let follower = Follower { session, repository, schedule, claim, start, newest, based };
+    let gaps = base.as_ref().map(BaseGaps::of).unwrap_or_default().into();
+    let follower = Follower { session, repository, schedule, claim, start, newest, based, gaps };
     let take_bases = async {
         while let Some(found) = &base
             && let Err(error) = follower.resume_from(found).await
@@ -117,7 +121,8 @@ impl<S: Source> Follower<'_, S> {
         let mut shipper = Shipper::new(&self.session, self.repository, &self.claim, last);
         loop {
             let began = source.now();
-            let is_stored = match shipper.store_point().await {
+            let gaps = self.gaps.borrow().clone();
+            let is_stored = match shipper.store_point(&gaps).await {
                 Ok((point, began)) => {
                     self.note_stored(point, began);
                     true
@@ -164,13 +169,18 @@ impl<S: Source> Follower<'_, S> {
 
     async fn take_bases(&self, mut base: Option<Manifest>) -> Result<Infallible, Error> {
         let (source, Schedule { point_every, keep, .. }) = (self.session.source, self.schedule);
-        let mut retry_after = point_every;
+        let (mut retry_after, mut compared) = (point_every, None);
         loop {
             source.sleep(RETRY_PAUSE).await;
             let Some(start) = self.start.get() else { continue };
             let is_recent = |(series, _, due)| series == start.series && self.newest.get().2 < due;
             if self.based.get().is_some_and(is_recent) {
-                continue;
+                let (gaps, point) = (self.gaps.borrow().clone(), Some(self.newest.get().0));
+                if std::mem::replace(&mut compared, point) == point
+                    || gaps.have_closed(&self.session).await? != Some(true)
+                {
+                    continue;
+                }
             }
             match self.take_base(base.clone(), start).await {
                 Ok(new) => (base, retry_after) = (Some(new), point_every),
@@ -210,6 +220,7 @@ impl<S: Source> Follower<'_, S> {
         let (session, began) = (session.with_dates(self.session.dates.clone()), source.now());
         let base = create_in(&session, self.repository).await?;
         self.based.set(Some((start.series, base.taken, began + self.schedule.base_every)));
+        self.gaps.replace(BaseGaps::of(&base));
         source.report(Progress::BaseStored { name: &base.name, bytes: base.new_bytes() });
         source.report(Progress::Restorable { taken: base.taken, age: source.now() - began });
         Ok(base)

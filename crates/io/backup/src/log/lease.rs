@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! log/standby/lease                   its ID and length
-//! log/standby/lease-ID/obeyed         every node of the first site has these terms in its map
+//! log/standby/lease-ID/site           the first site as `follow` last saw it, from before its first grant
+//! log/standby/lease-ID/obeyed         the same, as of when every node had those terms in its map
 //! log/standby/lease-ID/forgotten      keeps the ID, in case the cluster has yet to forget it
 //! log/standby/lease-ID/renewers       the one standby whose machines may renew it
 //! log/standby/lease-ID/N-H            the token of the Hth directory to renew it for that standby's node N
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use kore_control::{ClusterId, Seat, SiteLeaseId, SiteLeaseTerms};
-use kore_model::Name;
+use kore_model::{Name, Timestamp};
 use object_store::path::Path;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,7 @@ pub struct SiteLease {
     pub length: Duration,
 }
 
-/// A cluster whose every node serves only under a lease.
+/// A cluster that is granted a lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeasedSite {
     pub cluster: ClusterId,
@@ -42,6 +43,24 @@ pub struct LeasedSite {
     /// Whether the map had [a rival](kore_control::StandbyState::has_rival) of this location.
     #[serde(default)]
     pub(super) has_rival: bool,
+    /// Whether the cluster has yet to take the lease, or a node has since been found to need none.
+    #[serde(default)]
+    pub(super) lacks_lease: bool,
+}
+
+/// The two records of a [`LeasedSite`].
+#[derive(Clone, Copy, Debug)]
+pub(super) enum SiteRecord {
+    Latest,
+    Obeyed,
+}
+
+impl SiteRecord {
+    const ALL: [Self; 2] = [Self::Obeyed, Self::Latest];
+
+    fn path(self, lease: SiteLeaseId) -> Path {
+        path_of(lease, if matches!(self, Self::Latest) { "site" } else { "obeyed" })
+    }
 }
 
 /// The standby whose machines may renew a lease.
@@ -90,8 +109,12 @@ impl Repository {
         self.write_once(&mark_path(), "follows".into()).await.map(|_| lease)
     }
 
-    /// Undoes that, and returns every lease that the location has had. It refuses during a promotion.
-    pub async fn remove_standby(&self) -> Result<Vec<SiteLeaseId>, Error> {
+    /// Undoes that, and returns every lease that the location has had. It refuses during a promotion,
+    /// and unless the location is this cluster's.
+    pub async fn remove_standby(&self, cluster: ClusterId) -> Result<Vec<SiteLeaseId>, Error> {
+        if self.followed_cluster().await? != cluster {
+            return Err(Error::NotOurLocation);
+        }
         let require_no_promotion = async || match self.promotion().await? {
             Some(promotion) if promotion.ends_lease() => Err(Error::Promoting),
             _ => Ok(()),
@@ -104,12 +127,24 @@ impl Repository {
         let names = self.directories(Some(&Path::from_iter([ROOT, "standby"]))).await?;
         let id = |name: &Name| u64::from_str_radix(name.strip_prefix("lease-")?, 16).ok();
         let leases = Vec::from_iter(names.iter().filter_map(id).map(SiteLeaseId));
-        let records = leases.iter().map(|&id| path_of(id, OBEYED));
+        let records = leases.iter().flat_map(|&id| SiteRecord::ALL.map(|it| it.path(id)));
         for path in [mark_path(), lease_path()].into_iter().chain(records) {
             self.delete_all([path]).await?;
         }
         // A promotion that has just read the lease relies on it.
         require_no_promotion().await.map(|()| leases)
+    }
+
+    async fn followed_cluster(&self) -> Result<ClusterId, Error> {
+        if let Some(lease) = self.unless_damaged(self.site_lease().await)?.flatten()
+            && let Some(site) = self.leased_site(lease).await?
+        {
+            return Ok(site.cluster);
+        } else if let Some(base) = self.unless_damaged(self.newest_base().await)?.flatten() {
+            return Ok(base.cluster);
+        }
+        let point = self.newest_point(Timestamp(0)..=Self::LATEST, None).await?;
+        Ok(self.point(point.ok_or(Error::NotFollowed)?).await?.cluster)
     }
 
     pub(super) async fn add_lease(&self, wanted: SiteLease) -> Result<SiteLease, Error> {
@@ -124,17 +159,41 @@ impl Repository {
         self.read_record(&lease_path()).await
     }
 
+    /// An earlier release's follower stored only what was obeyed.
     pub async fn leased_site(&self, lease: SiteLease) -> Result<Option<LeasedSite>, Error> {
-        Ok(self.unless_damaged(self.read_record(&lease.path(OBEYED)).await)?.flatten())
+        match self.site_record(lease, SiteRecord::Latest).await? {
+            None => self.site_record(lease, SiteRecord::Obeyed).await,
+            found => Ok(found),
+        }
+    }
+
+    pub(super) async fn site_record(
+        &self,
+        lease: SiteLease,
+        record: SiteRecord,
+    ) -> Result<Option<LeasedSite>, Error> {
+        Ok(self.unless_damaged(self.read_record(&record.path(lease.id)).await)?.flatten())
     }
 
     /// A late copy of this write is harmless, since earlier terms make a promotion wait for more machines.
     pub(super) async fn record_site(
         &self,
         lease: SiteLease,
+        record: SiteRecord,
         site: &LeasedSite,
     ) -> Result<(), Error> {
-        self.write(&lease.path(OBEYED), seal(site)).await
+        self.write(&record.path(lease.id), seal(site)).await
+    }
+
+    /// Records that a node serves with no need of the lease, so that no promotion relies on that.
+    pub(super) async fn void_lease(&self, lease: SiteLease) -> Result<(), Error> {
+        for record in SiteRecord::ALL {
+            if let Some(site) = self.site_record(lease, record).await?.filter(|it| !it.lacks_lease)
+            {
+                self.record_site(lease, record, &LeasedSite { lacks_lease: true, ..site }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// For each node of the standby, the tokens of the directories that have renewed for it, oldest first.
@@ -151,11 +210,20 @@ impl Repository {
         try_join_all((0..renewers.map_or(0, |it| it.nodes)).map(holders)).await
     }
 
-    /// The location's lease, if the first site obeys it.
-    pub(super) async fn obeyed_lease(&self) -> Result<Option<(SiteLease, LeasedSite)>, Error> {
+    /// The location's lease, if every node of the first site needs it.
+    pub async fn obeyed_lease(&self) -> Result<Option<(SiteLease, LeasedSite)>, Error> {
         let lease = self.unless_damaged(self.site_lease().await)?.flatten();
         let Some(lease) = lease else { return Ok(None) };
-        Ok(self.leased_site(lease).await?.map(|site| (lease, site)))
+        let site = self.site_record(lease, SiteRecord::Obeyed).await?;
+        Ok(site.filter(|it| !it.lacks_lease).map(|site| (lease, site)))
+    }
+
+    /// Whether another location came before this one. It is `None` unless the first site has taken our lease.
+    pub(super) async fn has_rival(&self) -> Result<Option<bool>, Error> {
+        let lease = self.unless_damaged(self.site_lease().await)?.flatten();
+        let Some(lease) = lease else { return Ok(None) };
+        let site = self.leased_site(lease).await?;
+        Ok(site.filter(|it| it.has_rival || !it.lacks_lease).map(|it| it.has_rival))
     }
 
     /// How long the first site may still serve, from the end of this call. The request must have been
@@ -189,7 +257,6 @@ impl Repository {
 }
 
 pub(super) const RENEWERS: &str = "renewers";
-const OBEYED: &str = "obeyed";
 
 fn path_of(lease: SiteLeaseId, name: &str) -> Path {
     Path::from_iter([ROOT, "standby", &format!("lease-{:016x}", lease.0), name])

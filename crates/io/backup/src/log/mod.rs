@@ -7,7 +7,8 @@
 //! - `follow` runs the three tasks: storing points (`ship`), taking bases and pruning (`prune`), and
 //!   telling the cluster of a promotion (`fence`).
 //! - `point` has the stored form, `find` chooses a base and points for a time, and `replay` applies them.
-//! - `windows` says which times can be restored, and `hashes` checks what a cut needs.
+//! - `windows` says which times can be restored, and `hashes` checks what a cut needs. `gaps` says
+//!   when a base lacks events that have since returned.
 //! - `promotion` is the record by which a standby takes over. `promoter` writes it, and `cursor` obeys it.
 //!   `steps` stores it, and `copies` has the standby's answers.
 //! - `lease` is the record of the first site's lease, which `fence` and a standby's `renewer` extend.
@@ -19,6 +20,7 @@ mod cursor;
 mod fence;
 mod find;
 mod follow;
+mod gaps;
 mod hashes;
 mod lease;
 mod point;
@@ -39,6 +41,6 @@ pub(crate) use point::LogSinceBase;
 pub use point::LogStart;
 pub use promoter::{OnDamage, Promoter};
 pub use promotion::{ChosenCut, Promotion};
-pub use renewer::Renewer;
+pub use renewer::{Renewal, RenewalMemory, Renewer};
 pub(crate) use replay::replay;
 pub use windows::Window;

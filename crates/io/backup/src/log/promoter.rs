@@ -1,7 +1,8 @@
 //! What `kore standby promote` does to the [record](super::promotion). Its caller has the clock, and waits.
 //!
 //! It decides only once the first site has stopped: by a fence, by the end of its [lease](super::lease), or
-//! on an operator's word. Of several locations, only the first decides with no word that the others have not.
+//! on an operator's word. A location decides only if its lease or its fence is known to be the first, or on an
+//! operator's word that no other does.
 //!
 //! A decision cannot be undone, so the cut is checked first. A planned switch also checks before its
 //! request, so that damage stops no cluster, and little is left to read while the fence is up.
@@ -12,6 +13,7 @@ use kore_model::{Instant, PromotionId, Timestamp};
 
 use super::follow::Claim;
 use super::hashes::CheckedObjects;
+use super::point::ROOT;
 use super::promotion::FIRST_READ_MAX;
 use crate::{ChosenCut, Error, LeaseWait, Manifest, Promotion, Repository};
 
@@ -35,9 +37,13 @@ pub struct Promoter {
     /// The last step that is known to be older than this run. Any later cancellation ends this run.
     first_read: Option<u32>,
     checked: CheckedObjects,
+    /// The date of the newest cut that this run has found.
+    seen: Timestamp,
     /// When the first site's lease ends, once nobody can renew it.
     lease_ends: Option<Instant>,
-    /// Whether the first site serves no more, even with no fence.
+    /// Whether that had passed at the last look, and the site still needed the lease.
+    has_lease_ended: bool,
+    /// An operator's word.
     has_site_stopped: bool,
     are_others_unpromoted: bool,
 }
@@ -57,7 +63,9 @@ impl Promoter {
             id,
             first_read: None,
             checked: CheckedObjects::default(),
+            seen: Timestamp(0),
             lease_ends: None,
+            has_lease_ended: false,
             has_site_stopped: false,
             are_others_unpromoted: false,
         }
@@ -82,23 +90,25 @@ impl Promoter {
         if self.has_site_stopped {
             return Ok(LeaseWait::Left(Duration::ZERO));
         }
+        // The renewals begin again only at a cancellation, and a later request has another ID.
+        let (number, last) = self.repository.last_step().await?;
+        if last != Some(Promotion::Requested(self.id)) {
+            return Ok(LeaseWait::Renewed);
+        }
+        // The standby may find during the wait that the site needs no lease.
+        let asked = now();
+        let Some((lease, site)) = self.repository.obeyed_lease().await? else {
+            (self.lease_ends, self.has_lease_ended) = (None, false);
+            return Ok(LeaseWait::NoLease);
+        };
         if self.lease_ends.is_none() {
-            // The renewals begin again only at a cancellation, and a later request has another ID.
-            let (number, last) = self.repository.last_step().await?;
-            if last != Some(Promotion::Requested(self.id)) {
-                return Ok(LeaseWait::Renewed);
-            }
-            let Some((lease, site)) = self.repository.obeyed_lease().await? else {
-                return Ok(LeaseWait::NoLease);
-            };
-            self.check_rival(site.has_rival)?;
             match self.repository.lease_left(lease, &site, number).await? {
                 LeaseWait::Left(left) => self.lease_ends = Some(now() + left),
                 other => return Ok(other),
             }
         }
-        let left = self.lease_ends.expect("it was just set") - now();
-        self.has_site_stopped = left.is_zero();
+        let left = self.lease_ends.expect("it was just set") - asked;
+        self.has_lease_ended = left.is_zero();
         Ok(LeaseWait::Left(left))
     }
 
@@ -131,10 +141,8 @@ impl Promoter {
             return Err(Error::PromotionEnded);
         }
         self.repository.check_conditional_writes().await?;
-        if !matches!(last, Some(Promotion::Decided(..)))
-            && let Some((_, site)) = self.repository.obeyed_lease().await?
-        {
-            self.check_rival(site.has_rival)?;
+        if !matches!(last, Some(Promotion::Decided(..))) {
+            self.check_rival(self.repository.has_rival().await? == Some(true))?;
         }
         let (number, wanted) = match last {
             // The run that took this step may have ended before it made the copies.
@@ -149,7 +157,8 @@ impl Promoter {
                 if !self.is_site_lost {
                     // The second pass reads what was stored during the first, which may have been long.
                     for _ in 0..2 {
-                        self.check(self.repository.newest_cut(self.id).await?).await?;
+                        let cut = self.newest_cut().await?;
+                        self.check(cut).await?;
                     }
                 }
                 (number + 1, Promotion::Requested(self.id))
@@ -165,6 +174,23 @@ impl Promoter {
         Ok(())
     }
 
+    /// The store's newest cut. A listing proves no absence, so it fails if this run or a standby has seen a later one.
+    pub async fn newest_cut(&mut self) -> Result<ChosenCut, Error> {
+        let cut = self.repository.newest_cut(self.id).await?;
+        if cut.taken < self.seen {
+            return Err(Error::Vanished("its newest restore point".into()));
+        }
+        self.seen = cut.taken;
+        let reached = self.repository.copies(self.id).await?.newest();
+        if reached > Some(cut.taken) && self.on_damage != OnDamage::Ignore {
+            return Err(Error::damaged(
+                ROOT,
+                "it lacks a restore point that the standby has reached",
+            ));
+        }
+        Ok(cut)
+    }
+
     /// Whether a standby's machines have yet to answer the request, and their answers may spare us a base.
     pub async fn awaits_standby(&self) -> Result<bool, Error> {
         Ok(self.is_site_lost
@@ -177,7 +203,7 @@ impl Promoter {
     pub async fn try_to_decide(&mut self) -> Result<Result<ChosenCut, ChosenCut>, Error> {
         let (number, mut last) = self.repository.last_step().await?;
         if last == Some(Promotion::Requested(self.id)) {
-            let newest = self.repository.newest_cut(self.id).await;
+            let newest = self.newest_cut().await;
             let is_final = newest.as_ref().is_ok_and(|it| it.is_final);
             self.check_rival(newest.as_ref().is_ok_and(|it| it.has_rival))?;
             let (taken, checked) = match newest {
@@ -186,7 +212,7 @@ impl Promoter {
                 // The name of a damaged point still gives its time.
                 Err(damage @ Error::Damaged { .. }) => {
                     let taken = self.repository.newest_time_after(Timestamp(0)).await?;
-                    (taken.unwrap_or_default(), Err(damage))
+                    (taken.unwrap_or_default().max(self.seen), Err(damage))
                 }
                 Err(error) => return Err(error),
             };
@@ -201,8 +227,11 @@ impl Promoter {
                 }
                 checked => checked?,
             };
-            if !is_final && !self.has_site_stopped {
+            if !is_final && !self.has_site_stopped && !self.has_lease_ended {
                 return Ok(Err(cut));
+            }
+            if !is_final && !self.are_others_unpromoted {
+                self.check_rival(self.repository.has_rival().await?.ok_or(Error::MayHaveRival)?)?;
             }
             let decided = Promotion::Decided(self.id, cut);
             last = Some(self.repository.take_step(number + 1, decided).await?);

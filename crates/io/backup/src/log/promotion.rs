@@ -57,6 +57,11 @@ impl Promotion {
         !matches!(self, Self::Cancelled(_))
     }
 
+    pub(super) fn id(self) -> PromotionId {
+        let (Self::Requested(id) | Self::Cancelled(id) | Self::Decided(id, _)) = self;
+        id
+    }
+
     pub(super) fn fence(self) -> FenceChange {
         match self {
             Self::Requested(id) | Self::Decided(id, _) => FenceChange::Raise(id),

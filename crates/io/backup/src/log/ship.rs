@@ -18,6 +18,7 @@ use kore_model::{
 use object_store::path::Path;
 
 use super::follow::Claim;
+use super::gaps::BaseGaps;
 use super::point::{GroupLog, Metadata, Point, Slice, point_path};
 use crate::cut::{COMMIT_TIMEOUT, has_changed_any};
 use crate::manifest::check_cluster_version;
@@ -88,7 +89,11 @@ impl<'a, S: Source> Shipper<'a, S> {
 
     /// Returns the point, and when its cut began.
     /// A failure loses nothing, because the next point has all the entries since the last stored one.
-    pub async fn store_point(&mut self) -> Result<(&Point, kore_model::Instant), Error> {
+    /// No point is final while the cluster may have events of the newest base's `gaps`.
+    pub async fn store_point(
+        &mut self,
+        gaps: &BaseGaps,
+    ) -> Result<(&Point, kore_model::Instant), Error> {
         let Self { session, repository, .. } = *self;
         self.paused = Duration::ZERO;
         self.claim.check(repository).await?;
@@ -102,6 +107,7 @@ impl<'a, S: Source> Shipper<'a, S> {
             }
             Some(FenceChange::Lift(_)) | None => false,
         };
+        let is_whole = fence.is_some() && gaps.have_closed(session).await? == Some(false);
         let id = CutId(session.source.random());
         let (series, stored) =
             self.last.as_ref().map_or((SeriesId(id.0), id), |it| (it.series, it.id));
@@ -137,7 +143,8 @@ impl<'a, S: Source> Shipper<'a, S> {
             previous: self.last.as_ref().map(|it| it.taken),
             time,
             fence,
-            is_final: self.last.as_ref().is_some_and(|it| it.fence == fence)
+            is_final: is_whole
+                && self.last.as_ref().is_some_and(|it| it.fence == fence)
                 && fence.is_some_and(|it| before.standby.has(&StandbyChange::Fence(it))),
             has_rival,
             metadata,

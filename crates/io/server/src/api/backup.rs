@@ -98,8 +98,18 @@ impl Api {
                 let grant =
                     Input::GrantSiteLease { as_of: issued, grantor: grantor.clone().into() };
                 self.node.inboxes[WorkerId::SYSTEM.0].post([grant]);
-                let Grantor::Follower(terms) = grantor else { return NodeResponse::Done };
-                self.change_standby(StandbyChange::RequireLease(terms)).await
+                match grantor {
+                    Grantor::Follower(it) => {
+                        self.change_standby(StandbyChange::RequireLease(it)).await
+                    }
+                    _ if self.node.view.map().standby.admitting(&grantor).is_some() => {
+                        NodeResponse::Done
+                    }
+                    Grantor::Standby { .. } => NodeResponse::Unavailable,
+                }
+            }
+            NodeRequest::NeedsLease(id) => {
+                NodeResponse::NeedsLease(self.node.view.map().standby.lease(id).is_some())
             }
             NodeRequest::ReadFile(read) => {
                 let one_block =

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use kore_control::{ClusterMap, GroupId};
+use kore_control::{ClusterMap, GroupId, LeaseEnd};
 use kore_model::{ClockStatus, Instant, NodeId, TimeOrigin, Timestamp};
 use kore_wire::Leadership;
 use parking_lot::RwLock;
@@ -29,7 +29,7 @@ pub struct LocalView {
     map_changed: Notify,
     /// The map has every change that was acknowledged before this instant.
     map_current_as_of: RwLock<Option<Instant>>,
-    site_lease_ends: RwLock<Instant>,
+    site_lease_ends: RwLock<LeaseEnd>,
     short_of_memory: RwLock<BTreeSet<NodeId>>,
     pub addresses: AddressBook,
     /// Each has the instant at which this node learned of it.
@@ -103,15 +103,15 @@ impl LocalView {
         *self.map_current_as_of.read()
     }
 
-    pub fn set_site_lease(&self, ends: Instant) {
+    pub fn set_site_lease(&self, ends: LeaseEnd) {
         *self.site_lease_ends.write() = ends;
     }
 
     /// Refuses a client any data, if the standby is taking over or may have.
     pub fn check_site(&self) -> Result<(), kore_model::NotAttempted> {
         let standby = &self.borrow_map().standby;
-        let ends = if standby.exists { *self.site_lease_ends.read() } else { Instant::default() };
-        standby.refusal(ends, clock::instant).map_or(Ok(()), Err)
+        let ends = if standby.exists { *self.site_lease_ends.read() } else { LeaseEnd::default() };
+        standby.refusal(ends, || (clock::instant(), clock::wall())).map_or(Ok(()), Err)
     }
 
     pub fn set_short_of_memory(&self, node: NodeId, is_short: bool) {

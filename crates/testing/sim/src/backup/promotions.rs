@@ -64,6 +64,12 @@ struct Operator {
 pub fn simulate(seed: u64) -> Judgement<Report> {
     let (rng, volume) = (&mut SimRng::new(seed), &Arc::new(InMemory::new()));
     let mut site = FirstSite::start(volume, rng)?;
+    let is_directory = seed % 4 == 1;
+    if is_directory {
+        site.mount.as_directory();
+        site.restart_follower(rng);
+        site.mount.set_faults(StoreFaults::default());
+    }
     while site.newest_reported == Timestamp(0) {
         require!(site.world.now() < ROUND * ROUNDS_MAX, "the backup stores nothing");
         site.run_round()?;
@@ -77,7 +83,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
     let mounts = [(); 3].map(|()| Mount::new(volume, rng.fork()));
     let [ours, first, second] = mounts.each_ref().map(|mount| {
         mount.set_faults(StoreFaults { late_puts: 300, short_listings: 500, unmounts: 20 });
-        Repository::new(mount.clone())
+        if is_directory { mount.as_directory() } else { mount.open() }
     });
     let mut operator = Operator {
         repository: ours,
@@ -104,6 +110,8 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
                 .iter()
                 .chain([&site.mount])
                 .for_each(|it| _ = rng.percent(15) && it.land_late_put());
+            // A decision whose write was late is judged as of when it was made.
+            operator.check_record(&site)?;
             if round >= first_command && rng.percent(50) {
                 mounts[0].end_calm();
                 operator.act_at_random(&site, rng)?;
@@ -113,6 +121,7 @@ pub fn simulate(seed: u64) -> Judgement<Report> {
                 mount.set_faults(StoreFaults::default());
                 mount.land_late_put();
             }
+            operator.check_record(&site)?;
             if operator.command.is_none() || round == FAULTY_ROUNDS {
                 operator.promote(&site, true, rng);
             }
@@ -273,7 +282,7 @@ impl FirstSite {
     /// The store is well while the follower makes its claim.
     fn restart_follower(&mut self, rng: &mut SimRng) {
         self.mount.set_faults(StoreFaults::default());
-        let (repository, schedule) = (Repository::new(self.mount.clone()), Some(self.schedule));
+        let (repository, schedule) = (self.mount.open(), Some(self.schedule));
         let run =
             BackupRun::start(&mut self.world, repository, Options::new(""), schedule, rng.fork());
         self.follower = Some(run);
@@ -321,6 +330,10 @@ impl FirstSite {
         Ok(())
     }
 
+    fn has_taken_lease(&self) -> bool {
+        block_on(self.truth.obeyed_lease()).expect("it is in memory").is_some()
+    }
+
     fn has_sound_base(&self) -> bool {
         let restore =
             async |name: &str| verify(&self.truth, &self.truth.manifest(name).await?).await;
@@ -364,7 +377,8 @@ impl Operator {
         let id = PromotionId(rng.bits());
         // The wait for the lease has runs of its own, in `leases`.
         let mut command = Promoter::new(self.repository.clone(), id, is_site_lost, on_damage)
-            .with_site_stopped(is_site_lost);
+            .with_site_stopped(is_site_lost)
+            .with_others_unpromoted(is_site_lost && !site.has_taken_lease());
         self.asked_at.get_or_insert(site.newest_reported);
         let requested = block_on(command.request());
         info!("promote, with the site lost: {is_site_lost}: {requested:?}");
@@ -423,6 +437,50 @@ mod tests {
 
     use super::*;
 
+    fn run_until(site: &mut FirstSite, is_done: impl Fn(&FirstSite) -> bool) -> Judgement {
+        while !is_done(site) {
+            require!(site.world.now() < 10 * ROUND * ROUNDS_MAX, "the backup does not go on");
+            site.run_round()?;
+        }
+        Ok(())
+    }
+
+    /// Each round checks that what is reported can be restored.
+    #[test]
+    fn no_base_is_reported_whose_manifest_is_beneath_the_volume() -> Judgement {
+        let mut site = FirstSite::start(&Arc::default(), &mut SimRng::new(1))?;
+        site.mount.hide_next_manifest();
+        run_until(&mut site, |site| site.newest_reported > Timestamp(0))
+    }
+
+    /// The newest points are hidden from both listings of the decision.
+    #[test]
+    fn no_cut_is_decided_before_one_that_the_command_or_a_standby_has_seen() -> Judgement {
+        for has_standby in [false, true] {
+            let volume = Arc::new(InMemory::new());
+            let mut site = FirstSite::start(&volume, &mut SimRng::new(1))?;
+            run_until(&mut site, |site| site.newest_reported > Timestamp(0))?;
+            let base = site.newest_reported;
+            run_until(&mut site, |site| site.newest_reported > base)?;
+            let mut promoter =
+                Promoter::new(site.truth.clone(), PromotionId(1), true, OnDamage::Refuse)
+                    .with_site_stopped(true)
+                    .with_others_unpromoted(true);
+            block_on(promoter.request()).unwrap();
+            match has_standby {
+                true => {
+                    assert!(run_machine(site.truth.clone(), NodeId(1)).now_or_never().is_none())
+                }
+                false => _ = block_on(promoter.newest_cut()).unwrap(),
+            }
+            let objects: Vec<_> = block_on(volume.list(None).try_collect()).unwrap();
+            let newest = objects.iter().rfind(|it| it.location.as_ref().contains("/points/"));
+            block_on(volume.delete(&newest.unwrap().location)).unwrap();
+            block_on(promoter.try_to_decide()).unwrap_err();
+        }
+        Ok(())
+    }
+
     #[test]
     fn a_fall_back_from_a_damaged_final_point_takes_the_base_after_it() -> Judgement {
         let (volume, rng) = (Arc::new(InMemory::new()), &mut SimRng::new(1));
@@ -433,13 +491,7 @@ mod tests {
         let (id, store) = (PromotionId(1), site.truth.clone());
         let newest_base = || block_on(store.newest_base()).unwrap().unwrap().taken;
         let newest_cut = || block_on(store.newest_cut(id)).unwrap();
-        let mut run_until = |is_done: &dyn Fn(&FirstSite) -> bool| {
-            while !is_done(&site) {
-                require!(site.world.now() < 10 * ROUND * ROUNDS_MAX, "the backup does not go on");
-                site.run_round()?;
-            }
-            Ok(())
-        };
+        let mut run_until = |is_done: &dyn Fn(&FirstSite) -> bool| run_until(&mut site, is_done);
         run_until(&|site| site.newest_reported > Timestamp(0))?;
         let mut promoter = Promoter::new(store.clone(), id, true, OnDamage::FallBack);
         block_on(promoter.request()).unwrap();

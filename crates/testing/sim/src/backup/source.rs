@@ -200,8 +200,9 @@ impl BackupRun {
             (_, NodeRequest::GrantLease(ticket, grantor)) => {
                 Some(world.cluster.grant_site_lease(host, self.source.random(), ticket, grantor))
             }
-            (_, NodeRequest::Stored(_)) => {
-                unreachable!("no backup asks that")
+            (_, NodeRequest::NeedsLease(id)) => Some(world.cluster.needs_lease(host, id)),
+            (_, NodeRequest::Stored(partition)) => {
+                Some(world.cluster.stored_offsets(host, partition))
             }
             (_, NodeRequest::ReadFile(read)) => Some(world.cluster.read_file(host, read)),
             (_, NodeRequest::ReadEvents(read)) => Some(world.cluster.read_events(host, read)),

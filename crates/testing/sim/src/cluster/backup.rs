@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use kore_backup::NodeDisks;
-use kore_backup::protocol::{HoldEvents, LeaseTicket, NodeResponse, ReadEvents, ReadFile};
-use kore_control::{ClusterMap, Grantor, MetadataChange, StandbyChange};
+use kore_backup::protocol::{HoldEvents, LeaseTicket, NodeResponse, ReadEvents, ReadFile, stored};
+use kore_control::{ClusterMap, Grantor, MetadataChange, SiteLeaseId, StandbyChange};
+use kore_model::PartitionId;
 use kore_node::{CheckpointCursor, Input, SnapshotChunk, WorkerId};
 use kore_storage::{CheckpointPosition, WalConfig};
 
@@ -76,8 +77,17 @@ impl Cluster {
             WorkerId::SYSTEM,
             Input::GrantSiteLease { as_of: ticket.issued, grantor: grantor.clone().into() },
         );
-        let Grantor::Follower(terms) = grantor else { return NodeResponse::Done };
-        self.change_standby(host, token, StandbyChange::RequireLease(terms))
+        match grantor {
+            Grantor::Follower(it) => {
+                self.change_standby(host, token, StandbyChange::RequireLease(it))
+            }
+            _ if self.running(host).map.standby.admitting(&grantor).is_some() => NodeResponse::Done,
+            Grantor::Standby { .. } => NodeResponse::Unavailable,
+        }
+    }
+
+    pub(crate) fn needs_lease(&mut self, host: HostId, id: SiteLeaseId) -> NodeResponse {
+        NodeResponse::NeedsLease(self.running(host).map.standby.lease(id).is_some())
     }
 
     pub(crate) fn read_file(&mut self, host: HostId, read: ReadFile) -> NodeResponse {
@@ -99,6 +109,10 @@ impl Cluster {
     pub(crate) fn hold_events(&mut self, host: HostId, hold: HoldEvents) -> NodeResponse {
         let process = self.running(host);
         hold.answer(&process.events, process.time_origin)
+    }
+
+    pub(crate) fn stored_offsets(&mut self, host: HostId, partition: PartitionId) -> NodeResponse {
+        stored(&self.running(host).events, partition)
     }
 
     pub(crate) fn read_events(&mut self, host: HostId, read: ReadEvents) -> NodeResponse {

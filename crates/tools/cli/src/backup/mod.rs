@@ -206,7 +206,12 @@ impl Location {
         if_missing: IfMissing,
         stall_timeout: Duration,
     ) -> Result<Repository, Failure> {
-        let store = kore_objects::open(&self.location, if_missing, stall_timeout);
+        let store = kore_objects::open_witnessed(
+            &self.location,
+            if_missing,
+            stall_timeout,
+            Repository::WITNESSES,
+        );
         let repository = Repository::new(store.map_err(|error| Failure::new(Kind::Failed, error))?);
         Ok(repository.with_warnings(warn_once))
     }
@@ -514,6 +519,13 @@ impl From<Error> for Failure {
                 Kind::Failed,
                 "Promote that one. If you know that nobody has or will, add --no-other-promoted.",
             ),
+            Error::MayHaveRival => (
+                Kind::Failed,
+                "If you know that nobody has promoted another standby or will, add --no-other-promoted.",
+            ),
+            Error::NotOurLocation => {
+                (Kind::Failed, "Nothing was changed. Check --servers and KORE_SERVERS.")
+            }
             Error::Promoting => {
                 (Kind::Failed, "If it has chosen no cut, `kore standby cancel` withdraws it.")
             }

@@ -202,13 +202,29 @@ async fn add_up(
     Ok(output.print(&Report(JsonTotals::new(&scan.query.sums, totals)))?)
 }
 
+/// A pause of all machines shows on no clock of theirs, and leaves every later expiry early by its length.
+async fn check_cluster_time(client: &Client) -> Result<(), Failure> {
+    let ours = kore_model::Timestamp(0) + std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let why = match client.cluster_time().await.map(|theirs| ours - theirs) {
+        Some(lag) if lag <= kore_backup::SKEW_MAX => return Ok(()),
+        Some(lag) => format!("cluster time is {} s behind this machine's clock", lag.as_secs()),
+        None => "no node says what time it is".into(),
+    };
+    Err(Failure::new(Kind::NotAttempted, format!("{why}, so an import could end the rows that have a TTL early"))
+        .advise("Correct the clocks that are wrong. If they are the nodes', then run `kore cluster accept-clocks`."))
+}
+
 async fn export(client: &Client, scan: Scan) -> Result<(), Failure> {
+    let checked = tokio::sync::OnceCell::new();
     let render = async |TablePage { rows, are_expiries_in_doubt, .. }| {
         if are_expiries_in_doubt {
             let why =
                 "cluster time is in doubt, so an import could end the rows that have a TTL early";
             return Err(Failure::new(Kind::NotAttempted, why)
                 .advise("Correct the clocks, or accept them: see `kore cluster status`."));
+        }
+        if rows.iter().any(|it| it.row.expires.is_some()) {
+            checked.get_or_try_init(|| check_cluster_time(client)).await?;
         }
         let (count, lines) = (rows.len(), rows.into_iter().map(|row| Line::new(row, true)));
         let text = tokio::task::spawn_blocking(|| Output { json: true }.render(lines));

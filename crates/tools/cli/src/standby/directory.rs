@@ -16,8 +16,13 @@ use crate::new_cluster::{data_in, require_only};
 const CLAIM: &str = "standby";
 /// A random text, by which the store tells this directory from any other of the same node.
 const TOKEN: &str = "standby-token";
+/// See [`super::memory`].
+pub const RENEWALS: &str = "standby-renewals";
+/// The files that outlast a copy.
+const KEPT: [&str; 3] = [RENEWALS, TOKEN, CLAIM];
 /// All that a standby writes before the identity. A directory that has one may have served.
-const WRITTEN: [&str; 7] = [CLAIM, TOKEN, "checkpoints", "events", "secured", "synced", "wal"];
+const WRITTEN: [&str; 8] =
+    [CLAIM, TOKEN, RENEWALS, "checkpoints", "events", "secured", "synced", "wal"];
 
 /// Fails unless the directory is empty, or has only what some standby wrote.
 pub fn check(dir: &Path) -> Result<(), Failure> {
@@ -30,7 +35,7 @@ pub fn empty_for(dir: &Path, cluster: ClusterId) -> Result<String, Failure> {
     check(dir)?;
     let is_ours = fs::read_to_string(dir.join(CLAIM)).is_ok_and(|it| it == cluster.to_string());
     for path in
-        data_in(dir).filter(|name| name != CLAIM && name != TOKEN).map(|name| dir.join(name))
+        data_in(dir).filter(|name| KEPT.iter().all(|it| name != it)).map(|name| dir.join(name))
     {
         if !is_ours {
             let why =
@@ -41,17 +46,21 @@ pub fn empty_for(dir: &Path, cluster: ClusterId) -> Result<String, Failure> {
         if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
     }
     if !is_ours {
-        write_synced(dir, CLAIM, &cluster.to_string())?;
+        write_synced(dir, CLAIM, cluster.to_string().as_bytes())?;
     }
     if !is_ours || fs::metadata(dir.join(TOKEN)).map_or(0, |it| it.len()) == 0 {
-        write_synced(dir, TOKEN, &format!("{:032x}", rand::random::<u128>()))?;
+        write_synced(dir, TOKEN, format!("{:032x}", rand::random::<u128>()).as_bytes())?;
     }
-    Ok(fs::read_to_string(dir.join(TOKEN))?)
+    Ok(token(dir)?)
 }
 
-fn write_synced(dir: &Path, name: &str, text: &str) -> io::Result<()> {
+pub fn token(dir: &Path) -> io::Result<String> {
+    fs::read_to_string(dir.join(TOKEN))
+}
+
+pub fn write_synced(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(dir.join(name))?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(bytes)?;
     file.sync_all()?;
     File::open(dir)?.sync_all()
 }
@@ -84,9 +93,5 @@ pub fn require_promoted(
 
 /// Ends the claim, once the directory has its identity.
 pub fn release(dir: &Path) -> io::Result<()> {
-    [TOKEN, CLAIM]
-        .map(|it| dir.join(it))
-        .iter()
-        .filter(|it| it.exists())
-        .try_for_each(fs::remove_file)
+    KEPT.map(|it| dir.join(it)).iter().filter(|it| it.exists()).try_for_each(fs::remove_file)
 }

@@ -31,8 +31,10 @@ impl Forget {
         let (client, timeout) = (self.connection.open().await?, self.connection.timeout);
         let mut leases = None;
         if let Some(location) = self.location {
-            let mut removed =
-                Location { location }.open(IfMissing::Fail, timeout)?.remove_standby().await?;
+            let mut removed = Location { location }
+                .open(IfMissing::Fail, timeout)?
+                .remove_standby(client.map().cluster)
+                .await?;
             // An earlier release's standby has no lease on record, and any unknown ID forgets that one.
             removed.push(SiteLeaseId(0));
             leases = Some(removed);

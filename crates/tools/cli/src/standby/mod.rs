@@ -3,6 +3,7 @@
 
 mod directory;
 mod forget;
+mod memory;
 mod promote;
 mod renewals;
 mod run;

@@ -89,11 +89,11 @@ impl Promote {
             IfDamaged::FallBack => OnDamage::FallBack,
             IfDamaged::Ignore => OnDamage::Ignore,
         };
-        let mut promoter = Promoter::new(repository.clone(), id, self.site_is_lost, on_damage)
+        let mut promoter = Promoter::new(repository, id, self.site_is_lost, on_damage)
             .with_site_stopped(self.site_is_stopped)
             .with_others_unpromoted(self.no_other_promoted);
         promoter.begin(self.after_step, || started.elapsed()).await?;
-        let newest = match repository.newest_cut(id).await {
+        let newest = match promoter.newest_cut().await {
             Err(Error::Damaged { .. }) => "its last sound cut".to_owned(),
             newest => Time(newest?.taken).to_string(),
         };

@@ -4,7 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use kore_backup::{Error, LeasedSite, Renewer, Repository, SiteLease, SourceError};
+use kore_backup::{Error, LeasedSite, Renewal, Renewer, Repository, SiteLease, SourceError};
+use kore_control::ClusterMap;
+use kore_model::NodeId;
+use tokio::runtime::Runtime;
 use tokio::time::sleep;
 
 use crate::backup::{ClientSource, Metrics};
@@ -17,46 +20,63 @@ const MAP_PERIOD: Duration = Duration::from_secs(10);
 /// it has a lease again.
 const RETRY_PERIOD: Duration = Duration::from_millis(200);
 
+/// The node and the token of each directory.
+type Tokens = [(NodeId, String)];
+
 pub struct Renewals<'a> {
     pub renewer: Renewer,
-    pub repository: &'a Repository,
+    /// The store, the standby's map and this machine's tokens, once the store has answered.
+    pub store: Option<(&'a Repository, &'a ClusterMap, &'a Tokens)>,
     pub connection: &'a Connection,
     pub metrics: &'a Metrics,
-    pub lease: Cell<SiteLease>,
     pub last_note: RefCell<String>,
 }
 
 impl Renewals<'_> {
-    pub async fn run(&self) -> Infallible {
-        tokio::join!(self.watch_store(), self.keep_renewing()).0
+    /// The renewals have a thread of their own, since loading a base takes far longer than a lease.
+    pub fn run_during<T>(self, runtime: &Runtime, work: impl FnOnce() -> T) -> T {
+        std::thread::scope(|scope| {
+            let (_is_running, has_ended) = tokio::sync::oneshot::channel::<()>();
+            scope.spawn(move || {
+                let run = async { tokio::join!(self.watch_store(), self.keep_renewing()) };
+                runtime.block_on(async {
+                    tokio::select! { _ = run => {}, _ = has_ended => {} }
+                })
+            });
+            work()
+        })
+    }
+
+    fn period(&self) -> Duration {
+        self.renewer.lease().map_or(RETRY_PERIOD, SiteLease::period)
     }
 
     /// The task that applies restore points reports the store's failures.
-    async fn watch_store(&self) -> Infallible {
-        loop {
-            match self.renewer.read_store().await {
-                Ok(Some(lease)) => self.lease.set(lease),
-                Err(error @ (Error::OtherRenewers | Error::Damaged { .. })) => {
-                    self.warn(&error.to_string())
-                }
-                Ok(None) | Err(_) => {}
+    async fn watch_store(&self) {
+        while let Some((repository, map, tokens)) = self.store {
+            if let Err(error @ (Error::OtherRenewers | Error::Damaged { .. } | Error::Memory(_))) =
+                self.renewer.read_store(repository, map, tokens).await
+            {
+                self.warn(&error.to_string())
             }
-            sleep(self.lease.get().period()).await;
+            sleep(self.period()).await;
         }
     }
 
     async fn keep_renewing(&self) -> Infallible {
         loop {
-            if let Ok(Some(site)) = self.repository.leased_site(self.lease.get()).await {
-                match self.connection.open_also_at(site.addresses.clone()).await {
-                    Ok(client) if client.map().cluster == site.cluster => {
-                        self.renew_by(client, &site).await
-                    }
-                    Ok(_) => self.warn("another cluster answers at the first site's addresses"),
-                    Err(why) => self.warn(&why.to_string()),
+            let Some(site) = self.renewer.site() else {
+                sleep(RETRY_PERIOD).await;
+                continue;
+            };
+            match self.connection.open_also_at(site.addresses.clone()).await {
+                Ok(client) if client.map().cluster == site.cluster => {
+                    self.renew_by(client, &site).await
                 }
+                Ok(_) => self.warn("another cluster answers at the first site's addresses"),
+                Err(why) => self.warn(&why.to_string()),
             }
-            sleep(self.lease.get().period()).await;
+            sleep(self.period()).await;
         }
     }
 
@@ -68,18 +88,25 @@ impl Renewals<'_> {
             loop {
                 let result = self.renewer.renew(&source, &client.map()).await;
                 is_cut_off.set(result.is_err());
-                let is_missed = matches!(result, Ok(false) | Err(SourceError::Unreachable));
-                match result {
-                    Ok(_) if self.renewer.is_renewing() => {
+                let is_missed = matches!(
+                    result,
+                    Ok(Renewal { have_all_answered: false, .. }) | Err(SourceError::Unreachable)
+                );
+                match result.map(|it| it.is_admitted) {
+                    Ok(Some(true)) => {
                         self.metrics.note_renewal();
                         self.say("This machine renews the first site's lease.".into());
                     }
-                    Ok(_) => {}
+                    Ok(Some(false)) => self.warn(
+                        "the site needs no lease at present, or another directory has taken this one's place. \
+                         If that one has stopped, restart this command",
+                    ),
+                    Ok(None) => {}
                     Err(SourceError::Refused(why)) => self.warn(&why),
                     Err(SourceError::Unreachable) => self.warn("no node of the first site answers"),
                 }
-                let period = self.lease.get().period();
-                sleep(if is_missed { period.min(RETRY_PERIOD) } else { period }).await;
+                sleep(if is_missed { self.period().min(RETRY_PERIOD) } else { self.period() })
+                    .await;
             }
         };
         let has_moved = async {
@@ -87,8 +114,7 @@ impl Renewals<'_> {
                 sleep(MAP_PERIOD).await;
                 _ = client.latest_map().await;
                 if is_cut_off.get()
-                    && let Ok(Some(now)) = self.repository.leased_site(self.lease.get()).await
-                    && now.addresses != site.addresses
+                    && self.renewer.site().is_some_and(|it| it.addresses != site.addresses)
                 {
                     return;
                 }

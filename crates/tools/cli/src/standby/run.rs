@@ -2,8 +2,8 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
-use std::path::Path;
+use std::ops::{ControlFlow, RangeInclusive};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -19,6 +19,7 @@ use serde::Serialize;
 use tokio::runtime::Runtime;
 
 use super::directory;
+use super::memory::RenewalFiles;
 use super::promote::Kept;
 use super::renewals::Renewals;
 use crate::backup::{Location, Metrics, Outages, for_each_group, read_groups};
@@ -53,6 +54,15 @@ pub struct Run {
     connection: Connection,
 }
 
+/// What a machine has found in the store, before it copies anything.
+struct Prepared {
+    repository: Repository,
+    cursor: StandbyCursor,
+    map: ClusterMap,
+    /// The decided cut if the directories are promoted already, and otherwise their nodes and tokens.
+    work: ControlFlow<ChosenCut, Vec<(NodeId, String)>>,
+}
+
 #[derive(Serialize)]
 struct Promoted {
     cluster: String,
@@ -71,20 +81,40 @@ impl Run {
             Vec::from_iter(self.cluster.into.extract_if(.., |it| directory::has_identity(&it.1)));
         self.directories().try_for_each(directory::check)?;
         let disks = self.cluster.mark_directories()?;
-        let repository = &self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
-        let mut cursor = runtime.block_on(StandbyCursor::begin(repository, &[]))?;
-        let decided = match runtime.block_on(repository.promotion())? {
-            Some(Promotion::Decided(_, cut)) => Some(cut),
-            Some(Promotion::Requested(_) | Promotion::Cancelled(_)) | None => None,
-        };
-        let map = self.map(&cursor)?;
-        for (address, dir) in &served {
-            let node = map.node_at(address).filter(|_| decided.is_some());
-            directory::require_promoted(dir, map.cluster, node)?;
+        let metrics = &Arc::<Metrics>::default();
+        if let Some(address) = self.metrics.filter(|_| !disks.is_empty()) {
+            runtime.block_on(metrics.clone().serve(address))?;
         }
-        let cut = match decided.filter(|_| disks.is_empty()) {
-            Some(cut) => cut,
-            None => self.stand_by(runtime, repository, &mut cursor, &disks)?,
+        let renewals = |store| Renewals {
+            renewer: Renewer::new(Box::new(RenewalFiles::of(self.directories()))),
+            store,
+            connection: &self.connection,
+            metrics,
+            last_note: Default::default(),
+        };
+        let resumed = renewals(None);
+        let is_renewing = resumed.renewer.is_renewing();
+        let Prepared { repository, mut cursor, map, work } = resumed.run_during(runtime, || {
+            if is_renewing {
+                let repository =
+                    self.location.open(IfMissing::Ignore, self.outages.stall_timeout)?;
+                runtime.block_on(await_store(&repository, "this machine has restarted"));
+            }
+            self.prepare(runtime, &served, &disks)
+        })?;
+        let cut = match work {
+            ControlFlow::Break(cut) => cut,
+            ControlFlow::Continue(tokens) => {
+                let files = RenewalFiles::of(self.directories());
+                let cut =
+                    renewals(Some((&repository, &map, &tokens))).run_during(runtime, || {
+                        runtime.block_on(await_lease(&repository));
+                        self.copy(runtime, &repository, metrics, &mut cursor, &disks).inspect_err(
+                            |_| runtime.block_on(await_store(&repository, "the copy has failed")),
+                        )
+                    })?;
+                files.discard().map(|()| cut)?
+            }
         };
         self.cluster.into = all;
         output.print(&Promoted { cluster: map.cluster.to_string(), kept: cut.into() })?;
@@ -95,45 +125,34 @@ impl Run {
         Ok(())
     }
 
-    /// Keeps the directories at the latest cut, and promotes them.
-    fn stand_by(
+    /// Checks the directories that have `served`, and empties the others for a standby of this location.
+    fn prepare(
         &self,
         runtime: &Runtime,
-        repository: &Repository,
-        cursor: &mut StandbyCursor,
+        served: &[(String, PathBuf)],
         disks: &[Arc<dyn Disk>],
-    ) -> Result<ChosenCut, Failure> {
-        let metrics = &Arc::<Metrics>::default();
-        if let Some(address) = self.metrics {
-            runtime.block_on(metrics.clone().serve(address))?;
+    ) -> Result<Prepared, Failure> {
+        let repository = self.location.open(IfMissing::Fail, self.outages.stall_timeout)?;
+        let cursor = runtime.block_on(StandbyCursor::begin(&repository, &[]))?;
+        let decided = match runtime.block_on(repository.promotion())? {
+            Some(Promotion::Decided(_, cut)) => Some(cut),
+            Some(Promotion::Requested(_) | Promotion::Cancelled(_)) | None => None,
+        };
+        let map = self.map(&cursor)?;
+        for (address, dir) in served {
+            let node = map.node_at(address).filter(|_| decided.is_some());
+            directory::require_promoted(dir, map.cluster, node)?;
+        }
+        if let Some(cut) = decided.filter(|_| disks.is_empty()) {
+            return Ok(Prepared { repository, cursor, map, work: ControlFlow::Break(cut) });
         }
         runtime.block_on(repository.check_conditional_writes())?;
-        let map = self.map(cursor)?;
-        let tokens = self.empty_directories(runtime, repository, &map, disks)?;
-        let lease = runtime.block_on(self.add_standby(repository))?;
-        let renewals = Renewals {
-            renewer: Renewer::new(repository.clone(), &map, &tokens),
-            repository,
-            connection: &self.connection,
-            metrics,
-            lease: lease.into(),
-            last_note: Default::default(),
-        };
-        // The renewals have a thread of their own, since loading a base takes far longer than a lease.
-        std::thread::scope(|scope| {
-            let (_is_running, has_ended) = tokio::sync::oneshot::channel::<()>();
-            scope.spawn(move || {
-                runtime.block_on(async {
-                    tokio::select! { _ = renewals.run() => {}, _ = has_ended => {} }
-                })
-            });
-            runtime.block_on(await_lease(repository, lease));
-            self.copy(runtime, repository, metrics, cursor, disks)
-                .inspect_err(|_| runtime.block_on(await_store(repository)))
-        })
+        let tokens = self.empty_directories(runtime, &repository, &map, disks)?;
+        runtime.block_on(self.add_standby(&repository))?;
+        Ok(Prepared { repository, cursor, map, work: ControlFlow::Continue(tokens) })
     }
 
-    async fn add_standby(&self, repository: &Repository) -> Result<SiteLease, Failure> {
+    async fn add_standby(&self, repository: &Repository) -> Result<(), Failure> {
         let length = self.lease.unwrap_or(SiteLease::DEFAULT_LENGTH);
         let lease =
             repository.add_standby(SiteLease { id: SiteLeaseId(rand::random()), length }).await?;
@@ -146,7 +165,7 @@ impl Run {
                 "Leave out --lease. To change it, first run `kore standby forget LOCATION`.",
             ));
         }
-        Ok(lease)
+        Ok(())
     }
 
     /// Returns each directory's node and token.
@@ -166,6 +185,7 @@ impl Run {
         Ok(tokens)
     }
 
+    /// Keeps the directories at the latest cut, and promotes them.
     fn copy(
         &self,
         runtime: &Runtime,
@@ -212,7 +232,7 @@ impl Run {
                         return Ok(cut);
                     }
                     note(
-                        "warning: the restore points have a gap, so the standby begins again from a base",
+                        "warning: the restore points have a gap, or lost events have returned, so the standby begins again from a base",
                     );
                 }
             }
@@ -230,27 +250,27 @@ impl Run {
 }
 
 /// Warns unless the first site soon serves only under the lease, or is being replaced.
-async fn await_lease(repository: &Repository, lease: SiteLease) {
+async fn await_lease(repository: &Repository) {
     let began = Instant::now();
-    while !matches!(repository.leased_site(lease).await, Ok(Some(_)))
+    while !matches!(repository.obeyed_lease().await, Ok(Some(_)))
         && !matches!(repository.promotion().await, Ok(Some(it)) if it.ends_lease())
     {
         if began.elapsed() > LEASE_TIMEOUT {
             return note(
-                "warning: the first site has yet to take its lease, and `promote --site-is-lost` needs that. \
-                 It takes it once `kore backup follow` reaches every node, with the right admin:backup.",
+                "warning: some node of the first site has yet to take its lease, and `promote --site-is-lost` needs all to. \
+                 A node takes it once `kore backup follow` reaches it, with the right admin:backup.",
             );
         }
         tokio::time::sleep(POLL_PERIOD / 5).await;
     }
 }
 
-/// A run that has failed renews on while the store is away, because the next could not start.
-async fn await_store(repository: &Repository) {
+/// Lets the renewals go on while the store is away.
+async fn await_store(repository: &Repository, cause: &str) {
     let is_away =
         async || matches!(repository.promotion().await, Err(Error::Store(_) | Error::Vanished(_)));
     if is_away().await {
-        note("warning: the copy has failed, and this renews the lease until the store is back");
+        note(format!("warning: {cause}, and this renews the lease until the store is back"));
         while is_away().await {
             tokio::time::sleep(POLL_PERIOD).await;
         }

@@ -158,6 +158,16 @@ async fn a_row_is_not_exported_with_a_time_by_which_an_import_would_end_it() {
     kore.run("table get copy lease").text();
 }
 
+/// To the nodes, clocks that are slow together are just like a pause that no NTP has corrected.
+#[tokio::test]
+async fn an_export_fails_if_only_its_own_clock_shows_that_cluster_time_is_behind() {
+    let Some((_clock, kore)) = WallClock::found(-120).await else { return };
+    kore.run(&format!("table put {TABLE} lease held --ttl 1h")).text();
+    kore.run(&format!("table put {TABLE} order paid")).text();
+    kore.run(&format!("table export {TABLE} --prefix order")).text();
+    kore.run(&format!("table export {TABLE}")).failed(4, &["behind this machine's clock"]);
+}
+
 #[tokio::test]
 async fn the_export_of_a_cut_in_a_doubt_prints_every_row_and_fails() {
     let Some((clock, kore)) = WallClock::found(-2 * HOUR).await else { return };

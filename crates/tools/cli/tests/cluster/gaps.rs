@@ -168,6 +168,27 @@ async fn a_waiting_continuous_backup_and_its_standby_pass_a_gap_once_it_is_accep
     assert_passes_the_gap(&second, EVENTS + 1).await;
 }
 
+/// No base is due for an hour.
+#[tokio::test]
+async fn a_planned_switch_keeps_events_that_have_returned_since_the_standby_began() {
+    let (mut kore, store) = (with_a_gap(Kore::options(1)).await, Store::new());
+    accept(&kore.nodes);
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    let mut second = Cluster::prepare(Kore::options(1)).unwrap();
+    let machine = stand_by(&store, &second, 0).await;
+    drop(follower);
+    kore.nodes.stop(0);
+    change_first_byte(&kore, 0, b'x', b'0');
+    kore.nodes.restart(0).unwrap();
+    let stream = kore.client.map().catalog.streams[STREAM].id;
+    until("the gap has closed", async || is_whole_everywhere(&kore, stream).await).await;
+    let _follower = store.follow(&kore, "");
+    assert_eq!(standby(&store, "promote", "--yes --json").json()["nothing_lost"], true);
+    take_over(vec![machine], &mut second).await;
+    assert_serves(&second, 0..EVENTS);
+}
+
 #[tokio::test]
 async fn events_that_return_are_served_and_backed_up_and_a_second_loss_is_reported() {
     let (mut kore, store) = (with_a_gap(Kore::options(3)).await, Store::new());

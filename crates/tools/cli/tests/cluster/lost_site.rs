@@ -319,6 +319,45 @@ async fn a_location_that_has_no_lease_is_not_promoted_beside_one_that_has() {
 }
 
 #[tokio::test]
+async fn a_standby_that_is_set_up_beside_a_down_node_renews_and_knows_its_rival() {
+    let (mut kore, east, north) = (Kore::start(3).await, Store::new(), Store::new());
+    let _first = protect(&kore, &east, 1).await;
+    kore.nodes.kill(2);
+    drop(protect(&kore, &north, 1).await);
+    standby(&north, "promote", "--yes --site-is-stopped").failed(1, &["an earlier standby"]);
+}
+
+#[tokio::test]
+async fn a_standby_that_restarts_while_the_store_is_away_renews_unless_it_had_stopped() {
+    let (kore, server) = (Kore::start(1).await, S3Server::start().unwrap());
+    let (store, second) = (store_in(&server), Cluster::prepare(Kore::options(1)).unwrap());
+    let follower = store.follow(&kore, "");
+    store.next_point().await;
+    drop((stand_by_through(&server, &store, &second, 0).await, follower));
+    server.set_condition(StoreCondition::Away);
+    await_doubt(&kore).await;
+    let machine = start_through(&server, &store, &second, 0, "--stall-timeout 1s");
+    pay(&kore, 0..4).await;
+
+    server.set_condition(StoreCondition::Well);
+    until("it has a cut", async || machine.log().contains("follows the backup")).await;
+    standby(&store, "promote", "--yes --wait 1ms").failed(1, &["--site-is-lost"]);
+    await_doubt(&kore).await;
+    drop(machine);
+    server.set_condition(StoreCondition::Away);
+    let mut machine = start_through(&server, &store, &second, 0, "--stall-timeout 1s");
+    until("it ends", async || machine.child.try_wait().unwrap().is_some()).await;
+    assert!(!machine.log().contains("renews"), "{}", machine.log());
+}
+
+#[tokio::test]
+async fn a_forget_at_another_cluster_changes_nothing() {
+    let ((kore, store), other) = (with_standby(1).await, Kore::start(1).await);
+    other.run(&format!("standby forget {}", store.location())).failed(1, &["another cluster"]);
+    assert!(store.0.path().join("log/standby/lease").exists() && knows_of_standby(&kore).await);
+}
+
+#[tokio::test]
 async fn a_forget_that_the_cluster_refused_can_be_run_again() {
     let (mut kore, store) = (Kore::secured(1).await, Store::new());
     tell_of_standby(&mut kore, &store).await;
@@ -386,7 +425,8 @@ async fn a_lost_sites_promotion_refuses_if_the_site_has_never_taken_a_lease() {
     assert!(machine.log().contains("has yet to take its lease"));
     standby(&store, "promote", &format!("{LOST} --wait 1ms"))
         .failed(1, &["not known to need a site lease"]);
-    standby(&store, "promote", "--yes --site-is-stopped").text();
+    standby(&store, "promote", "--yes --site-is-stopped").failed(1, &["--no-other-promoted"]);
+    standby(&store, "promote", "--yes --site-is-stopped --no-other-promoted").text();
     until("it is promoted", async || machine.child.try_wait().unwrap().is_some()).await;
     assert!(machine.log().contains("works again") && machine.log().contains("\n  archive "));
 }

@@ -14,8 +14,8 @@ use crate::standby::{catch_up, fence, is_fenced, stand_by, standby, take_over};
 use crate::support::{Kore, until};
 
 /// These promotions do not wait for the first site's lease, which `lost_site` tests.
-const LOST: &str = "--yes --site-is-stopped";
-const FALL_BACK: &str = "--yes --site-is-stopped --on-damage fall-back";
+const LOST: &str = "--yes --site-is-stopped --no-other-promoted";
+const FALL_BACK: &str = "--yes --site-is-stopped --no-other-promoted --on-damage fall-back";
 const WAIT_FOR_MACHINES: Duration = Duration::from_secs(3);
 
 fn signal(process: &Running, name: &str) {

@@ -54,8 +54,10 @@ async fn a_lost_sites_promotion_falls_back_from_a_newest_point_that_is_itself_da
     store.next_point().await;
     drop(follower);
     flip_a_bit(&store.objects("points").pop().unwrap());
-    standby(&store, "promote", "--yes --site-is-stopped").failed(1, &["--on-damage fall-back"]);
-    standby(&store, "promote", "--yes --site-is-stopped --on-damage fall-back").text();
+    standby(&store, "promote", "--yes --site-is-stopped --no-other-promoted")
+        .failed(1, &["--on-damage fall-back"]);
+    standby(&store, "promote", "--yes --site-is-stopped --no-other-promoted --on-damage fall-back")
+        .text();
     let mut second = Cluster::prepare(Kore::options(1)).unwrap();
     take_over(vec![stand_by(&store, &second, 0).await], &mut second).await;
     assert_eq!(events(&second), 10);

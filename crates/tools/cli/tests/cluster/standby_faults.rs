@@ -43,7 +43,8 @@ async fn a_promotion_at_a_damaged_cut_stops_no_site_and_falls_back_only_if_told_
     drop(follower);
 
     standby(&store, "promote", "--yes --site-is-stopped").failed(1, &["--on-damage fall-back"]);
-    standby(&store, "promote", "--yes --site-is-stopped --on-damage fall-back").text();
+    standby(&store, "promote", "--yes --site-is-stopped --no-other-promoted --on-damage fall-back")
+        .text();
     let mut second = Cluster::prepare(Kore::options(1)).unwrap();
     take_over(vec![stand_by(&store, &second, 0).await], &mut second).await;
     assert_eq!(events(&second), 10);

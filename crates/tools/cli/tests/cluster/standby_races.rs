@@ -107,9 +107,9 @@ async fn a_promotion_through_a_slow_store_passes_only_the_cancellations_that_it_
     promoter.begin(Some(2), slow).await.unwrap();
     promoter.request().await.unwrap();
     _ = repository.cancel_promotion(PromotionId(2), async |_| {}).await;
-    standby(&store, "promote", "--yes --site-is-stopped --after-step 2")
+    standby(&store, "promote", "--yes --site-is-stopped --no-other-promoted --after-step 2")
         .failed(1, &["--after-step 5"]);
-    standby(&store, "promote", "--yes --site-is-stopped --after-step 5").text();
+    standby(&store, "promote", "--yes --site-is-stopped --no-other-promoted --after-step 5").text();
 }
 
 async fn followed_store() -> (Store, Repository) {

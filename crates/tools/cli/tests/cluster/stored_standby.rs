@@ -62,7 +62,7 @@ async fn upgrade(archive: &Path) {
 async fn lose_site(archive: &Path) {
     let _room = Kore::room().await;
     take_over(archive, async |_, store| {
-        _ = standby(store, "promote", "--yes --site-is-stopped").text()
+        _ = standby(store, "promote", "--yes --site-is-stopped --no-other-promoted").text()
     })
     .await;
 }
