@@ -230,6 +230,36 @@ fn a_copy_that_is_behind_its_learner_waits_until_it_is_recovered() -> Judgement 
     Ok(())
 }
 
+/// A has discarded its log, so the order is lost. The status must say so, or the partition only seems to lack a leader.
+#[test]
+fn a_copy_from_before_the_only_replica_came_says_that_it_must_be_recovered() -> Judgement {
+    for seed in 0..SEEDS {
+        let mut world = one_replica(seed)?;
+        let copy = world.cluster.copy_disk(B);
+        let change = PlacementChange { group: P0, after: 0, to: vec![ALL[1]] };
+        alter(&mut world, MetadataChange::StartMoves(vec![change]))?;
+        world.expect("B leads", |world| world.cluster.leaders(P0) == [B])?;
+        world.run_for(A_WHILE)?;
+        alter(&mut world, MetadataChange::FinishMoves(vec![(P0, 1)]))?;
+        world.run_for(A_WHILE)?;
+        world.accept_loss();
+        world.cluster.cut_power(B);
+        world.cluster.put_back(B, &copy);
+        world.cluster.start(B);
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.cluster.leaders(P0), []);
+        let waiting = replica(&mut world, B);
+        assert!(
+            waiting.recovery.has_lost_majority && waiting.waiting_for == [ALL[1]],
+            "{waiting:?}"
+        );
+        recover(&mut world, &[].into())?;
+        world.run_for(A_WHILE)?;
+        commit(&mut world, "settled")?;
+    }
+    Ok(())
+}
+
 /// A has the partition's only replica, and all three nodes are in the control group.
 fn one_replica(seed: u64) -> Judgement<World> {
     let mut shape = Shape::plain(3, 1);

@@ -420,7 +420,17 @@ impl RaftGroup {
             }
             None => cx.state.map.is_retired(*node),
         };
-        self.newest_membership(probation).majority_where(has_lost)
+        let majority = self.newest_membership(probation).majority_where(has_lost);
+        if majority.is_empty() && self.is_blank_only_holder(cx) { vec![cx.id()] } else { majority }
+    }
+
+    /// Whether the group has moved to us alone, and we have no log of it, as on a disk from before the move.
+    /// Our empty log names the founders as voters, and they have discarded theirs.
+    fn is_blank_only_holder(&self, cx: &Context) -> bool {
+        self.last_log_id() == LogId::default()
+            && !self.is_voter(cx)
+            && cx.state.disk.is_map_checked
+            && cx.peers(self.group).is_empty()
     }
 
     /// Whether the node's disk is known to lack something that it once held of this group.
