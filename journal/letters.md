@@ -36,4 +36,4 @@ With the flat sub-batches and commands too, the meter's time fell from 42, 46 an
 
 - **The leader still looks up the rows of a Prepare's conditions,** to learn whether it needs a checked time. Without that, each condition on a row with a TTL costs a second attempt.
 - **It still keeps a table of the Prepares in its log,** so that resends do not lengthen a log that is slow already.
-- **It does not check a sub-batch's operations.** The letter has a checksum and comes from a peer, which is trusted with log entries too.
+- **It did not check a sub-batch's operations,** since the letter has a checksum and comes from a peer. [It now does](bugs/bug-9103-unchecked-letters.md).

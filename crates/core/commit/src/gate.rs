@@ -93,7 +93,10 @@ impl DecideGate {
     #[inline(never)]
     pub fn propose<C>(&mut self, letter: &[u8], cx: &mut TxnContext<C>) -> Option<()> {
         let (head, decide, command) = open_decide(letter)?;
-        self.admit(head, &decide, &SubBatchRef::of(decide.sub_batch)?, command, cx);
+        if !decide.is_plain() {
+            _ = decide.votes()?;
+        }
+        self.admit(head, &decide, &SubBatchRef::checked(decide.sub_batch)?, command, cx);
         Some(())
     }
 

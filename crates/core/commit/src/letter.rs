@@ -80,7 +80,8 @@ impl Kind {
     }
 }
 
-// Each of these opens a letter of its kind, unless that is malformed. None looks into a sub-batch or a command's tail.
+// Each of these opens a letter of its kind, unless that is malformed. None looks into a sub-batch or a command's tail,
+// which the leader checks before it logs them.
 
 /// The command, and its bytes.
 #[inline(always)]

@@ -99,7 +99,7 @@ impl ParticipantRole {
     #[inline(never)]
     pub fn prepare<C>(&mut self, letter: &[u8], cx: &mut TxnContext<C>) -> Option<()> {
         let (prepare, command) = open_prepare(letter)?;
-        self.log_prepare(&prepare, &SubBatchRef::of(prepare.sub_batch)?, command, cx);
+        self.log_prepare(&prepare, &SubBatchRef::checked(prepare.sub_batch)?, command, cx);
         Some(())
     }
 
@@ -262,6 +262,9 @@ impl ParticipantRole {
     ) -> Option<()> {
         let (resolve, command) = open_resolve(letter)?;
         let (attempt, is_plain) = (resolve.attempt, resolve.is_plain());
+        if !is_plain {
+            resolve.decision()?;
+        }
         let is_abort = resolve.is_abort();
         if is_abort && !is_here(attempt, &self.preparing, cx.state) {
             return Some(());

@@ -92,7 +92,7 @@ fn submit(cluster: &mut Cluster, home: RaftGroupId, caller: Caller, parts: &str)
     cluster.submit(LeaderId::Leader(home), caller, plan, Duration::from_secs(5));
 }
 
-fn plan(cluster: &Cluster, home: RaftGroupId, caller: Caller, parts: &str) -> BatchPlan {
+pub fn plan(cluster: &Cluster, home: RaftGroupId, caller: Caller, parts: &str) -> BatchPlan {
     let id = RequestId::Generated(GeneratedId::new(
         cluster.time(),
         home.first_partition(),

@@ -131,6 +131,15 @@ impl Cluster {
         });
     }
 
+    /// Returns whether the leader could read the letter.
+    pub fn deliver_bytes(&mut self, from: RaftGroupId, to: RaftGroupId, letter: &[u8]) -> bool {
+        let mut is_read = false;
+        self.act(LeaderId::Leader(to), |leader, cx| {
+            is_read = leader.receive(from, letter, cx).is_some()
+        });
+        is_read
+    }
+
     pub fn tick(&mut self, leader_id: LeaderId) {
         self.act(leader_id, TxnLeader::tick);
     }

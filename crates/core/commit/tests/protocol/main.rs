@@ -7,6 +7,7 @@ mod cluster;
 mod model;
 mod notation;
 mod random;
+mod spoilt_letters;
 mod story;
 
 test_each_file::test_each_path! { in "crates/core/commit/tests/stories" as stories => story::run_story }

@@ -124,7 +124,7 @@ impl SubBatch {
 
     /// Whether the bytes are a sub-batch of this release, of which every field can be read.
     pub fn is_valid(bytes: &[u8]) -> bool {
-        SubBatchRef::of(bytes).and_then(SubBatchRef::check).is_some()
+        SubBatchRef::checked(bytes).is_some()
     }
 
     /// A sub-batch with only the request ID, which is all that an aborted batch writes.
@@ -228,11 +228,11 @@ impl<'a> SubBatchRef<'a> {
         Some(Self { kinds, read_limit, id, ops, locks, bytes, buffer })
     }
 
-    /// Like [`Self::open`], for bytes that nothing will keep a slice of.
+    /// Opens a peer's sub-batch, unless any field of it cannot be read. Nothing will keep a slice of it.
     #[inline(always)]
-    pub fn of(bytes: &'a [u8]) -> Option<Self> {
+    pub fn checked(bytes: &'a [u8]) -> Option<Self> {
         static NO_BUFFER: Bytes = Bytes::new();
-        Self::open(bytes, &NO_BUFFER)
+        Self::open(bytes, &NO_BUFFER).filter(|it| it.check().is_some())
     }
 
     #[inline(always)]
