@@ -120,14 +120,19 @@ impl SnapshotScans {
 
     /// Every fault is over, so each reader must finish another scan while the transfers go on.
     pub fn judge(&mut self, world: &mut World) -> Judgement {
-        self.readers.iter_mut().for_each(|reader| reader.completed = 0);
         let deadline = world.now() + SETTLE_TIMEOUT;
+        // The faults may have let none commit, and scans would then show nothing.
+        while self.acknowledged == 0 {
+            require!(world.now() < deadline, "no transfer commits");
+            world.step()?;
+            self.act(world)?;
+        }
+        self.readers.iter_mut().for_each(|reader| reader.completed = 0);
         while let Some(late) = self.readers.iter().position(|reader| reader.completed == 0) {
             require!(world.now() < deadline, "reader {late} can finish no scan");
             world.step()?;
             self.act(world)?;
         }
-        require!(self.acknowledged > 0, "no transfer committed, so the scans show nothing");
         Ok(())
     }
 

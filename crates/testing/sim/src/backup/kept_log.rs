@@ -12,12 +12,20 @@ use crate::world::WorldEvent;
 use crate::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
 
 const HOST: HostId = HostId(0);
-const USUAL_BYTES: u64 = 512 << 10;
+pub(super) const USUAL_BYTES: u64 = 512 << 10;
 /// It is large, so that the request IDs stay a small state.
 const VALUE_BYTES: usize = 32 << 10;
 
 fn ask(world: &mut World, request: CutRequest) -> Judgement<CutResponse> {
-    let (caller, mut answer) = (world.send_step(HOST, RaftGroupId(0), request), None);
+    ask_at(HOST, world, request)
+}
+
+pub(super) fn ask_at(
+    host: HostId,
+    world: &mut World,
+    request: CutRequest,
+) -> Judgement<CutResponse> {
+    let (caller, mut answer) = (world.send_step(host, RaftGroupId(0), request), None);
     world.expect("the replica answers", |world| {
         answer = world.step_events.iter().find_map(|event| match event {
             WorldEvent::CutAnswered(to, response) if *to == caller => Some(response.clone()),
@@ -39,7 +47,7 @@ fn mark(world: &mut World, id: u64, stored: u64) -> Judgement {
 }
 
 /// Writes the usual size to one row.
-fn write(world: &mut World) -> Judgement {
+pub(super) fn write(world: &mut World) -> Judgement {
     for _ in 0..USUAL_BYTES as usize / VALUE_BYTES {
         let id = RequestId::undated(world.history.next_id().label(0), FOR_EVER);
         let batch = Batch::new().with_id(id).put(Key::new(TABLE, "row"), vec![7; VALUE_BYTES]);

@@ -7,6 +7,8 @@ pub mod gaps;
 mod kept_log;
 #[cfg(test)]
 mod leases;
+#[cfg(test)]
+mod pinned_file;
 pub mod promotions;
 mod source;
 mod store;

@@ -1,6 +1,7 @@
 //! The world's side of backups: giving a replica a step, and the world of a restored cluster.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kore_model::{CutRequest, Event, Key, PartitionId, RaftGroupId, Request, Response, StreamId};
 use kore_node::{Caller, Job};
@@ -10,6 +11,9 @@ use crate::oracle::{History, Judgement, RestoredState, require};
 use crate::rng::SimRng;
 use crate::workload::TABLE;
 use crate::{CALL_TIMEOUT, Cluster, HostId};
+
+/// How long a replica keeps the cut of a backup that has died.
+const CUT_LEASE: Duration = Duration::from_secs(60);
 
 impl World {
     /// Starts a cluster whose disks have been restored. Its history begins with the requests of
@@ -29,6 +33,7 @@ impl World {
 
     /// The answer comes as a [`super::WorldEvent::CutAnswered`], unless the process ends first.
     pub(crate) fn send_step(&mut self, host: HostId, id: RaftGroupId, step: CutRequest) -> Caller {
+        self.files_pinned_until = self.now() + CUT_LEASE;
         let job = Job::cut(self.cluster.map(), id, step).expect("the partition exists");
         let caller = self.cluster.submit(host, job, CALL_TIMEOUT);
         self.jobs.insert(caller, OpenJob::at(host));

@@ -9,7 +9,7 @@ use kore_model::{
     Append, Batch, ClockState, Event, Invalid, Key, Name, NodeId, NotAttempted, Offset,
     PartitionId, Request, RequestId, Response, StreamId, StreamPartition, UnknownOutcome,
 };
-use kore_node::LocalReplicaStatus;
+use kore_node::{LocalReplicaStatus, TransferStats};
 use tracing::info;
 
 use super::World;
@@ -22,6 +22,8 @@ use crate::{CALL_TIMEOUT, HostId, Process, wall_clock};
 /// corrected clock is trusted again.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
+/// The time allowed for saving a snapshot that has arrived.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long after its time a row may still be there, in a cluster that is well.
 const EXPIRY_LAG_MAX: Duration = Duration::from_secs(5);
 
@@ -36,7 +38,7 @@ impl World {
         // The network may have held a batch's first copy until now, and that read may have seen it.
         let late = self.history.unsettled().filter(|id| !early.contains(id)).collect();
         self.ask_again(&late)?;
-        self.poll("the cluster comes to rest", Self::check_at_rest)?;
+        self.come_to_rest()?;
         self.history.judge()?;
         self.check_time_known()
     }
@@ -71,7 +73,36 @@ impl World {
             Ok(())
         })?;
         self.commit_everywhere()?;
-        self.poll("the cluster comes to rest", Self::check_at_rest)
+        self.come_to_rest()
+    }
+
+    /// A file that a backup pins grows with every write, so no fixed time is enough to fetch it. While such a pin
+    /// may last, the wait does not end until a moment after the last chunk.
+    fn come_to_rest(&mut self) -> Judgement {
+        let (mut deadline, mut fetched) = (self.now() + RECOVERY_TIMEOUT, None);
+        while let Err(why) = self.check_at_rest() {
+            if (deadline - SAVE_TIMEOUT..self.files_pinned_until).contains(&self.now()) {
+                let bytes = self.transfer_stats().bytes;
+                if fetched.replace(bytes).is_some_and(|before| bytes > before) {
+                    deadline = self.now() + SAVE_TIMEOUT;
+                }
+            }
+            require!(self.now() < deadline, "the cluster never came to rest: {why}");
+            self.run_for(POLL)?;
+        }
+        Ok(())
+    }
+
+    /// The sums over all running processes.
+    pub(crate) fn transfer_stats(&mut self) -> TransferStats {
+        let statuses = self.cluster.hosts().flat_map(|host| self.cluster.worker_statuses(host));
+        statuses.map(|it| it.transfer_stats).fold(TransferStats::default(), |sum, it| {
+            TransferStats {
+                bytes: sum.bytes + it.bytes,
+                finished: sum.finished + it.finished,
+                restarted: sum.restarted + it.restarted,
+            }
+        })
     }
 
     /// An operator is about to trust a disk that has forgotten, so acknowledged writes may be lost.

@@ -6,7 +6,7 @@
 //! A reader must get exactly the events that were published, in order, and none that the epoch which it was
 //! confirmed in has lost. The readers go on through a recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +14,9 @@ use kore_fanout::{
     Candidates, Confirmation, FeedStep, ReaderPlacement, RedirectReason, RelayCandidate, RelayPlan,
     RelayedReader, RingId, RingPage, RingRead, Rings,
 };
-use kore_model::{EventLogId, Instant, NodeId, Offset, Response, StreamPartition, Term};
+use kore_model::{
+    Event, EventLogId, Instant, NodeId, Offset, Response, StreamPartition, Term, Timestamp,
+};
 use kore_node::{Caller, Incarnation, Job, LinkReport, epoch_of_term};
 use kore_records::Record;
 use kore_storage::ReadMiss;
@@ -33,6 +35,8 @@ const TIMEOUT: Duration = Duration::from_millis(300);
 /// So small that rings drop pages and pause their feeds.
 const RING_BYTES: usize = 4 << 10;
 
+type DatedValue = (Timestamp, Option<Bytes>);
+
 /// The readers, and what each process holds for them.
 pub(crate) struct Relays {
     rng: SimRng,
@@ -43,6 +47,8 @@ pub(crate) struct Relays {
     answers: BTreeMap<Caller, Option<Offset>>,
     /// The latest epoch that was known to have each record as a feed read it, by its log, offset and value.
     epochs: BTreeMap<(EventLogId, Offset, Option<Bytes>), u64>,
+    /// Each event that any replica has published at an offset, in any epoch.
+    published: BTreeMap<(EventLogId, Offset), BTreeSet<DatedValue>>,
     /// Whether readers are no longer replaced.
     is_finishing: bool,
 }
@@ -102,7 +108,7 @@ struct Connection {
 
 impl World {
     pub fn add_relayed_readers(&mut self, seed: u64) {
-        let (readers, nodes, answers, epochs) = Default::default();
+        let (readers, nodes, answers, epochs, published) = Default::default();
         let (rng, next) = (SimRng::new(seed.rotate_left(20) ^ 13), Time::ZERO);
         self.relays = Some(Box::new(Relays {
             rng,
@@ -111,6 +117,7 @@ impl World {
             nodes,
             answers,
             epochs,
+            published,
             is_finishing: false,
         }));
     }
@@ -150,9 +157,12 @@ impl World {
         Some(epoch_of_term(Term(self.cluster.events_of(host)?.first_term(log.partition))))
     }
 
-    /// Whether a leader of the epoch has this very record. A store that has adopted that epoch bears an earlier
+    /// Whether the epoch's history has this very record. A store that has adopted that epoch bears an earlier
     /// one's name again while it takes the last entries from before the gap.
-    fn leader_has(&self, epoch: u64, log: EventLogId, record: &Record) -> bool {
+    ///
+    /// The leader's copy may have expired, or gone to the tier. If no other event has ever had that offset,
+    /// it is enough that the leader is past it.
+    fn leader_has(&self, epoch: u64, log: EventLogId, record: &Record, has_no_rival: bool) -> bool {
         let is_in_epoch = |&host: &HostId| {
             [self.epoch_led(host, log), self.epoch_stored(host, log)] == [Some(epoch); 2]
         };
@@ -163,11 +173,13 @@ impl World {
                 .ok()?
                 .ok()
         };
-        let pages =
-            self.cluster.leaders_of(log.partition).into_iter().filter(is_in_epoch).filter_map(page);
+        let leaders = || self.cluster.leaders_of(log.partition).into_iter().filter(is_in_epoch);
+        let mut stores = leaders().filter_map(|host| self.cluster.events_of(host));
+        let pages = leaders().filter_map(page);
         let mut records =
             pages.flat_map(|it| kore_records::decode(it.record_batches.concat().into()));
-        records.any(|it| it.is_ok_and(|it| it == *record))
+        (has_no_rival && stores.any(|it| it.end(log.stream, log.partition) > record.offset))
+            || records.any(|it| it.is_ok_and(|it| it == *record))
     }
 
     fn knows_stream(&self, host: HostId, log: EventLogId) -> bool {
@@ -177,6 +189,18 @@ impl World {
 }
 
 impl Relays {
+    pub(super) fn note_published(
+        &mut self,
+        log: EventLogId,
+        first: Offset,
+        time: Timestamp,
+        events: &[Event],
+    ) {
+        for (offset, event) in (first.0..).map(Offset).zip(events) {
+            self.published.entry((log, offset)).or_default().insert((time, event.value.clone()));
+        }
+    }
+
     fn act(&mut self, world: &mut World) -> Judgement {
         for event in &world.step_events {
             if let WorldEvent::AsideAnswered(caller, Response::Offset(end)) = event {
@@ -430,8 +454,13 @@ impl Relays {
         match self.read(world, *source, log, *cursor) {
             Ok(page) if page.next > page.first => {
                 for record in kore_records::decode(page.batches.clone()).flatten() {
-                    let is_kept =
-                        *epoch_borne > epoch && world.leader_has(*epoch_borne, log, &record);
+                    let only = (record.time, record.event.value.clone());
+                    let has_no_rival = self
+                        .published
+                        .get(&(log, record.offset))
+                        .is_some_and(|it| it.iter().eq([&only]));
+                    let is_kept = *epoch_borne > epoch
+                        && world.leader_has(*epoch_borne, log, &record, has_no_rival);
                     let epoch = if is_kept { *epoch_borne } else { epoch };
                     let latest =
                         self.epochs.entry((log, record.offset, record.event.value)).or_default();
