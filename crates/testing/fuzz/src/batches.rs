@@ -17,7 +17,7 @@ pub fn run(bytes: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    crate::noise(64, 2000)
+    crate::noise(256, 2000)
 }
 
 /// Clusters of three that have had such a session. What they said and wrote seeds other targets.
@@ -38,11 +38,12 @@ fn play(nodes: u32, bytes: &[u8]) -> Rig {
 
 fn step(rig: &mut Rig, hostile: &mut Hostile) -> Result<()> {
     match hostile.choice(64)? {
-        0..32 => rig.call(&hostile.request(rig.wall())?),
-        32..50 => rig.iterate(),
-        50..56 => rig.pass(TICK),
-        56..60 => rig.pass(Duration::from_millis(100) * hostile.choice(15)?.into()),
-        60..63 => rig.alter_cluster(&hostile.proposal()?),
+        0..31 => rig.call(&hostile.request(rig.wall())?),
+        31 => rig.order(hostile.order()?),
+        32..48 => rig.iterate(),
+        48..54 => rig.pass(TICK),
+        54..58 => rig.pass(Duration::from_millis(100) * hostile.choice(15)?.into()),
+        58..63 => rig.alter_cluster(&hostile.proposal()?),
         _ => rig.restart(),
     }
     Ok(())

@@ -6,30 +6,34 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
-use kore_control::{MetadataChange, MetadataProposal, NodeState};
+use kore_control::{MetadataChange, MetadataProposal, NodeState, StreamChange};
+use kore_model::forgetting::{Forget, ForgetOrder};
 use kore_model::query::{Comparison, Predicate, Query};
 use kore_model::transaction::{
     Publication, TransactionBatch, TransactionKey, TransactionPart, TransactionRequest,
     TransactionTable, staged_row,
 };
 use kore_model::{
-    Add, Append, Batch, Condition, Event, Expect, GeneratedId, Generation, Header, Key, LogEnd,
-    LogIndex, Mutation, Name, NodeId, Offset, OffsetCommit, PartitionCommit, PartitionId,
-    RaftGroupId, Request, RequestId, Retention, Scan, ScanDetail, ScanSpan, ScanView, SnapshotId,
-    SnapshotRequest, SnapshotStep, StreamId, StreamPartition, Term, Timestamp, Version, Write,
-    limits,
+    Add, Append, Batch, Compaction, Condition, Event, Expect, GeneratedId, Generation, Header,
+    IndexDefinition, Key, LogEnd, LogIndex, Mutation, Name, NodeId, Offset, OffsetCommit,
+    PartitionCommit, PartitionId, RaftGroupId, Request, RequestId, Retention, Scan, ScanDetail,
+    ScanSpan, ScanView, SnapshotId, SnapshotRequest, SnapshotStep, StreamId, StreamPartition, Term,
+    Timestamp, Version, Write, limits,
 };
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
 
 const STANDINGS: [NodeState; 4] =
     [NodeState::Active, NodeState::Draining, NodeState::Removing, NodeState::Retired];
+const INDEX: &str = "i";
+const JSON_VALUES: [&str; 8] =
+    ["1", "-0", "1e999999999999", "-1e-999", "18446744073709551616", "\"a\"", "null", "[1.5]"];
 
 pub struct Hostile<'a>(pub Unstructured<'a>);
 
 impl Hostile<'_> {
     pub fn request(&mut self, now: Timestamp) -> Result<Request> {
-        Ok(match self.choice(13)? {
+        Ok(match self.choice(14)? {
             0 => Request::Get(self.key()?),
             1 => Request::EndOffset {
                 stream: self.name(STREAM)?,
@@ -40,12 +44,13 @@ impl Hostile<'_> {
             10 => Request::Scan(self.scan()?.into()),
             11 => Request::Snapshot(self.snapshot_step()?.into()),
             12 => self.transaction_step(now)?.into(),
+            13 => Request::Scan(self.look_up()?.into()),
             _ => Request::Batch(self.batch(now)?),
         })
     }
 
     pub fn proposal(&mut self) -> Result<MetadataProposal> {
-        let change = match self.choice(8)? {
+        let change = match self.choice(14)? {
             0 => MetadataChange::DropTable { name: self.name(TABLE)? },
             1 => MetadataChange::DropStream { name: self.name(STREAM)? },
             2 => MetadataChange::CreateTable { name: self.name(TABLE)? },
@@ -61,22 +66,49 @@ impl Hostile<'_> {
             5 => MetadataChange::ChooseVoters(
                 (0..self.choice(6)?).map(|_| self.node()).collect::<Result<_>>()?,
             ),
+            6 => MetadataChange::CreateOrderedTable { table: self.name(TABLE)?, changes: None },
+            7..10 => {
+                let Query { filter, select, sums, .. } = self.query()?;
+                let filter = if self.0.arbitrary()? { filter } else { Vec::new() };
+                let definition = IndexDefinition { fields: [select, sums].concat(), filter };
+                MetadataChange::CreateIndex {
+                    table: self.name(TABLE)?,
+                    name: self.name(INDEX)?,
+                    definition,
+                }
+            }
+            10 => MetadataChange::DropIndex { table: self.name(TABLE)?, name: self.name(INDEX)? },
+            11 => {
+                let (partitions, retention) =
+                    (self.maybe(Self::partition)?, self.maybe(Self::retention)?);
+                let change = StreamChange { partitions, retention, ..StreamChange::default() };
+                MetadataChange::AlterStream { name: self.name(STREAM)?, change }
+            }
             _ => MetadataChange::CreateStream {
                 name: self.name(STREAM)?,
                 partitions: self.maybe(Self::partition)?,
-                retention: Retention {
-                    age: self.span()?,
-                    bytes: self.maybe(Self::number)?,
-                    compaction: None,
-                },
+                retention: self.retention()?,
             },
         };
         Ok(MetadataProposal { token: self.choice(32)?.into(), change })
     }
 
+    pub fn order(&mut self) -> Result<ForgetOrder> {
+        let what = *self.0.choose(&[Forget::Values, Forget::Ids])?;
+        Ok(ForgetOrder { what, kept_longer_than: self.span()? })
+    }
+
     /// One of `count`, from 0.
     pub fn choice(&mut self, count: u8) -> Result<u8> {
         self.0.int_in_range(0..=count - 1)
+    }
+
+    fn retention(&mut self) -> Result<Retention> {
+        let compaction = |it: &mut Self| {
+            Ok(Compaction { tombstone_age: it.span()?, min_lag: it.span()?, max_lag: it.span()? })
+        };
+        let (age, bytes) = (self.span()?, self.maybe(Self::number)?);
+        Ok(Retention { age, bytes, compaction: self.maybe(compaction)? })
     }
 
     fn batch(&mut self, now: Timestamp) -> Result<Batch> {
@@ -126,6 +158,25 @@ impl Hostile<'_> {
             ])?,
             lease: Duration::from_millis(self.number()?),
             query: self.maybe(Self::query)?.unwrap_or_default(),
+        })
+    }
+
+    /// Few of a scan's fields go with an index, so a scan that is drawn whole would seldom pass.
+    fn look_up(&mut self) -> Result<Scan> {
+        let (scan, index) = (self.scan()?, Some(self.name(INDEX)?));
+        if self.is_rare()? {
+            return Ok(Scan { query: Query { index, ..scan.query.clone() }, ..scan });
+        }
+        Ok(Scan {
+            prefix: Bytes::new(),
+            from: Bytes::new(),
+            to: None,
+            routing_key: None,
+            span: ScanSpan::RaftGroup,
+            view: ScanView::Live,
+            detail: ScanDetail::Rows,
+            query: Query { index, sums: Vec::new(), ..scan.query.clone() },
+            ..scan
         })
     }
 
@@ -221,7 +272,10 @@ impl Hostile<'_> {
         let created = match self.choice(16)? {
             0..2 => return Ok(RequestId::undated(self.key()?.bytes, self.span()?)),
             2..4 => {
-                return Ok(RequestId::chosen(self.key()?.bytes, now + self.span()?, self.span()?));
+                let any = Timestamp(self.number()?);
+                let first_sent =
+                    *self.0.choose(&[now, any, Timestamp(now.0.wrapping_add(any.0))])?;
+                return Ok(RequestId::chosen(self.key()?.bytes, first_sent, self.span()?));
             }
             4 => return Ok(RequestId::Generated(GeneratedId(self.0.arbitrary()?))),
             5 => now.0 - window,
@@ -276,7 +330,7 @@ impl Hostile<'_> {
                 key: self.maybe(Self::value)?,
                 value: self.maybe(Self::value)?,
                 headers,
-                created: None,
+                created: self.maybe(Self::number)?.map(Timestamp),
             },
         })
     }
@@ -293,7 +347,8 @@ impl Hostile<'_> {
 
     fn value(&mut self) -> Result<Bytes> {
         Ok(match self.choice(u8::MAX)? {
-            0..160 => self.signed()?.to_string().into(),
+            0..130 => self.signed()?.to_string().into(),
+            130..170 => format!(r#"{{"a": {}}}"#, self.0.choose(&JSON_VALUES)?).into(),
             254 => vec![b'v'; limits::VALUE_BYTES].into(),
             _ => self.anything()?,
         })
@@ -322,6 +377,7 @@ impl Hostile<'_> {
         Ok(match self.choice(8)? {
             0 => limits::LIFETIME,
             1 => Duration::from_millis(self.number()?),
+            2 if self.0.arbitrary()? => Duration::from_secs(self.number()?),
             _ => Duration::from_millis(1 + 10 * u64::from(self.choice(100)?)),
         })
     }

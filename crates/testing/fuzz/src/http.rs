@@ -1,8 +1,13 @@
 //! Any bytes, as an HTTP request: its target on the first line, then headers up to an empty line,
-//! and then its body.
+//! and then its body. Its batch goes on to a real node, and so do an inspection and a cancellation of its ID.
 
+use std::time::Duration;
+
+use kore_model::forgetting::{Forget, ForgetOrder};
+use kore_model::{Batch, Request};
 use kore_server::formats::parse_http;
 
+use crate::rig::Rig;
 use crate::text::BATCH;
 
 const QUERIES: &[&str] = &[
@@ -28,9 +33,26 @@ const LOGINS: &[&str] = &[
 /// The longest whole number of each kind that fits, from which a small change overflows.
 const LONGEST: &[&str] = &["18446744073709551615s", "307445734561825860m15s"];
 const FRACTIONS: &[&str] = &["999ms", "1000ms", "999999999ns1ns"];
+const DATES: &[&str] =
+    &["1970-01-01T00:00:00Z", "2027-01-15T08:00:00Z", "9999-12-31T23:59:59.999Z"];
+const TIMES: &[&str] = &["0s", "1ns", "36500d", "18446744073709551615ms", "18446744073709551615s"];
 
 pub fn run(bytes: &[u8]) {
-    parse(bytes);
+    let (_, batch) = parse(bytes);
+    if batch == Batch::default() {
+        return;
+    }
+    let mut rig = Rig::new(1);
+    // More of an ID's times are looked at once IDs have been forgotten.
+    rig.order(ForgetOrder { what: Forget::Ids, kept_longer_than: Duration::from_secs(3600) });
+    let questions =
+        batch.id.iter().flat_map(|id| [Request::Inspect(id.clone()), Request::Cancel(id.clone())]);
+    let questions = Vec::from_iter(questions);
+    for request in questions.iter().take(1).chain([&Request::Batch(batch)]).chain(&questions) {
+        rig.settle();
+        rig.call(request);
+    }
+    rig.settle();
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -41,17 +63,23 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut seeds: Vec<_> = pairs.map(|(query, id)| request(query, id, BATCH)).collect();
     seeds.extend(LOGINS.iter().map(|login| request(QUERIES[0], login, BATCH)));
     for seed in &seeds {
-        assert_eq!(parse(seed), [true; 3], "{}", String::from_utf8_lossy(seed));
+        assert_eq!(parse(seed).0, [true; 3], "{}", String::from_utf8_lossy(seed));
     }
     for time in LONGEST.iter().flat_map(|it| FRACTIONS.iter().map(move |end| [*it, end].concat())) {
         let id = format!("idempotency-key:k\nidempotency-keep:{time}");
         seeds.push(request(&format!("timeout={time}"), &id, &BATCH.replace("30d 1.5h", &time)));
         seeds.push(request(&format!("wait={time}"), IDS[0], ""));
     }
+    for (first_sent, time) in DATES.iter().flat_map(|date| TIMES.iter().map(move |it| (date, it))) {
+        let id = format!(
+            "idempotency-key:k\nidempotency-keep:{time}\nidempotency-first-sent:{first_sent}"
+        );
+        seeds.push(request("", &id, &BATCH.replace("30d 1.5h 1us", time)));
+    }
     seeds
 }
 
-fn parse(bytes: &[u8]) -> [bool; 3] {
+fn parse(bytes: &[u8]) -> ([bool; 3], Batch) {
     let head_len = bytes.windows(2).position(|it| it == b"\n\n").unwrap_or(bytes.len());
     let (head, body) = bytes.split_at(head_len);
     let mut lines = head.split(|&byte| byte == b'\n');

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use kore_control::{
     ClusterId, ClusterMap, ClusterMember, ClusterSettings, DiskId, MetadataChange, MetadataProposal,
 };
+use kore_model::forgetting::ForgetOrder;
 use kore_model::{
-    CheckpointTarget, Event, EventsChange, Instant, NodeId, Offset, PartitionId, RaftGroupId,
-    Request, Response, Retention, StreamId, Timestamp,
+    CheckpointTarget, Event, EventsChange, GeneratedId, Instant, NodeId, Offset, PartitionId,
+    RaftGroupId, Request, RequestId, Response, Retention, StreamId, Timestamp,
 };
 use kore_node::{
     Caller, CheckpointTask, DiskState, Effect, Envelope, Incarnation, Input, Job, NodeConfig, Now,
@@ -129,6 +130,16 @@ impl Rig {
                 Ok(job) => self.offer(node, job),
                 Err(invalid) => self.responses.push(Response::NotAttempted(invalid.into())),
             }
+        }
+    }
+
+    /// Gives every partition the order.
+    pub fn order(&mut self, order: ForgetOrder) {
+        let batches = order.batches(&self.map.catalog);
+        for (batch, partition) in batches.into_iter().zip((0..).map(PartitionId)) {
+            self.callers += 1;
+            let id = GeneratedId::new(self.wall(), partition, self.callers);
+            self.call(&Request::Batch(batch.with_id(RequestId::Generated(id))));
         }
     }
 

@@ -13,9 +13,9 @@ use super::scans::ScanParameters;
 use super::streams::{PageParameters, TailParameters};
 use super::tables::{self, BatchParameters, GetParameters};
 
-/// Parses a request as each route would. Returns whether any took its query, and whether its
-/// headers and its body would do for a batch. It panics if a forwarded copy of that would differ.
-pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> [bool; 3] {
+/// Parses a request as each route would. Returns whether any took its query, and whether its headers and its
+/// body would do for a batch. Also returns that batch, and panics if a forwarded copy of it would differ.
+pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> ([bool; 3], Batch) {
     let takes_query = Uri::try_from(target).is_ok_and(|uri| {
         let scan = |it: Query<ScanParameters>| {
             it.prefix().is_ok() & it.cursor().is_ok() & it.query().is_ok()
@@ -40,6 +40,10 @@ pub fn parse_http(target: &[u8], headers: &[(&[u8], &[u8])], body: &[u8]) -> [bo
         & tables::check_content_type(&headers).is_ok()
         & id.is_some();
     let batch = Batch { id: id.flatten(), ..batch.unwrap_or_default() };
-    assert_eq!(Batch::try_from(pb::Batch::from(batch.clone())), Ok(batch), "the wire changed it");
-    [takes_query, takes_headers, takes_body]
+    assert_eq!(
+        Batch::try_from(pb::Batch::from(batch.clone())),
+        Ok(batch.clone()),
+        "the wire changed it"
+    );
+    ([takes_query, takes_headers, takes_body], batch)
 }

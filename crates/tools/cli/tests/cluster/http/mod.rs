@@ -3,6 +3,7 @@
 mod alerts;
 mod api;
 mod console;
+mod extremes;
 mod keyed_events;
 mod monitoring;
 mod retries;
