@@ -5,9 +5,11 @@
 
 mod bad_sectors;
 mod power_cuts;
+mod write_cache;
 
 pub use bad_sectors::BadSectors;
 pub use power_cuts::PowerCuts;
+pub use write_cache::WriteCache;
 
 /// The path to put in `LD_PRELOAD`.
 pub const LIBRARY: &str = concat!(env!("OUT_DIR"), "/preload.so");

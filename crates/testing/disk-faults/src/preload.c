@@ -1,5 +1,5 @@
-// Stands between a process and the C library's calls for reading and syncing files. The Rust
-// modules beside this file describe the two directories by which it is steered.
+// Stands between a process and the C library's calls for reading, writing and syncing files. The Rust
+// modules beside this file describe the directories by which it is steered.
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -56,6 +56,63 @@ ssize_t pread(int fd, void *to, size_t len, off_t at) {
 ssize_t pread64(int fd, void *to, size_t len, off64_t at) { return pread(fd, to, len, at); }
 #endif
 
+// Write caches.
+
+// Opens and locks the list of the file's unsynced writes, or returns -1 if none is kept.
+static int lock_writes(int fd, int flags, struct stat *file) {
+  const char *directory = getenv("KORE_UNSYNCED");
+  if (!directory || fstat(fd, file) != 0 || !S_ISREG(file->st_mode)) return -1;
+  char path[PATH_MAX];
+  snprintf(path, sizeof path, "%s/%ju-%ju", directory, (uintmax_t)file->st_dev,
+           (uintmax_t)file->st_ino);
+  int list = open(path, flags | O_WRONLY | O_APPEND | O_CLOEXEC, 0600);
+  require(list >= 0 || errno == ENOENT, path);
+  while (list >= 0 && flock(list, LOCK_EX) != 0) require(errno == EINTR, "flock");
+  return list;
+}
+
+static ssize_t unlock(int lock, ssize_t result) {
+  int error = errno;
+  if (lock >= 0) close(lock);
+  errno = error;
+  return result;
+}
+
+ssize_t pwrite(int fd, const void *from, size_t len, off_t at) {
+  struct stat file;
+  int list = lock_writes(fd, O_CREAT, &file);
+  if (list >= 0) {
+    // The descriptor may be for direct writes, or for writes alone.
+    char path[64];
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+    int plain = open(path, O_RDONLY | O_CLOEXEC);
+    size_t bytes = 2 * sizeof(uint64_t) + len;
+    uint64_t *entry = calloc(1, bytes);
+    require(plain >= 0 && entry && syscall(SYS_pread64, plain, entry + 2, len, at) >= 0, path);
+    entry[0] = at, entry[1] = len;
+    require(write(list, entry, bytes) == (ssize_t)bytes, "write");
+    free(entry);
+    close(plain);
+  }
+  return unlock(list, syscall(SYS_pwrite64, fd, from, len, at));
+}
+
+#ifdef __GLIBC__
+ssize_t pwrite64(int fd, const void *from, size_t len, off64_t at) {
+  return pwrite(fd, from, len, at);
+}
+#endif
+
+// A sync takes a moment, so that a cut may fall within it.
+static void flush_cache(int fd) {
+  struct stat file;
+  int list = lock_writes(fd, 0, &file);
+  if (list < 0) return;
+  usleep(random() % 2000);
+  require(ftruncate(list, 0) == 0, "ftruncate");
+  close(list);
+}
+
 // Power cuts.
 
 // Opens and locks the record of what has been synced, or returns -1 if none is kept.
@@ -96,6 +153,7 @@ static void copy_names(int from, int to, int record) {
 }
 
 static int sync_by(long call, int fd) {
+  flush_cache(fd);
   int record = lock_record();
   if (record < 0) return syscall(call, fd);
   char path[64], name[64];
@@ -123,21 +181,14 @@ int fsync(int fd) { return sync_by(SYS_fsync, fd); }
 
 int fdatasync(int fd) { return sync_by(SYS_fdatasync, fd); }
 
-static int unlock_record(int record, int result) {
-  int error = errno;
-  if (record >= 0) close(record);
-  errno = error;
-  return result;
-}
-
 // A listing that ran beside a rename could miss both names.
 int rename(const char *from, const char *to) {
   int record = lock_record();
-  return unlock_record(record, renameat(AT_FDCWD, from, AT_FDCWD, to));
+  return unlock(record, renameat(AT_FDCWD, from, AT_FDCWD, to));
 }
 
 // A file must not lose its last name between being looked at and being pinned.
 int unlink(const char *path) {
   int record = lock_record();
-  return unlock_record(record, unlinkat(AT_FDCWD, path, 0));
+  return unlock(record, unlinkat(AT_FDCWD, path, 0));
 }

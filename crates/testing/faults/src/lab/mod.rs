@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use kore_check::record::{Record, Spell};
 use kore_client::{Client, Connector, Grant, Quotas};
-use kore_disk_faults::BadSectors;
+use kore_disk_faults::{BadSectors, WriteCache};
 use kore_drivers::{Drivers, Login};
 use kore_local::{Cluster, Host, Options, network};
 use rand::rngs::StdRng;
@@ -50,6 +50,8 @@ pub struct Lab {
     pub rng: StdRng,
     /// Whether it has namespaces of its own, in which to cut networks and fill disks.
     pub is_enclosed: bool,
+    /// It must be on for a while before [`Self::cut_power`].
+    pub write_cache: WriteCache,
     /// The nodes that hold each partition.
     pub replicas: Vec<Vec<usize>>,
     /// Since a new member came, replicas may have moved, so no outage is certain.
@@ -91,8 +93,8 @@ impl Lab {
                 host.prefix.extend(clocks.prefix(node));
             }
         }
-        let bad_sectors = BadSectors::new()?;
-        options.env = bad_sectors.env();
+        let (bad_sectors, write_cache) = (BadSectors::new()?, WriteCache::new()?);
+        options.env = [bad_sectors.env(), write_cache.env()].concat();
         let mut tier = has_tier.then(|| LabTier::start(&mut options)).transpose()?;
         // However busy the machine. Gets that go straight to a node are still confirmed by leaders.
         options.flags.push("--fast-gets=on".into());
@@ -114,6 +116,7 @@ impl Lab {
             load: Load::start(clients, drivers, rate, seed),
             rng: StdRng::seed_from_u64(seed),
             is_enclosed,
+            write_cache,
             replicas,
             may_have_moved: false,
             cluster,
@@ -193,6 +196,27 @@ impl Lab {
     pub fn reboot_all(&mut self) -> Result<()> {
         self.forget_flush_records();
         self.kill_all()
+    }
+
+    /// Stops the nodes at one instant, and drops or tears what they had not synced. Returns how many writes of a
+    /// sector that undid.
+    pub fn cut_power(&mut self, nodes: &[usize]) -> Result<usize> {
+        self.cluster.check()?;
+        nodes.iter().for_each(|&node| self.cluster.freeze(node));
+        let mut total = 0;
+        for &node in nodes {
+            self.cluster.forget_flush_record(node);
+            self.cluster.kill(node);
+            self.frozen.remove(&node);
+            let undone = self.write_cache.cut(&self.cluster.data_dir(node), &mut self.rng)?;
+            say!(
+                self,
+                "  cut the power of node{}, which undoes {undone} writes of a sector",
+                node + 1
+            );
+            total += undone;
+        }
+        Ok(total)
     }
 
     pub fn forget_flush_records(&self) {

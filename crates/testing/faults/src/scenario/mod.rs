@@ -130,6 +130,8 @@ pub enum Scenario {
     DamagedMajority,
     /// After the audit: lose two replicas for good, recover, let one return, and replace both
     LostMajority,
+    /// Cut the power of all nodes, and then of some, so that unsynced writes are dropped and torn
+    PowerCuts,
 }
 
 /// How a node comes to have forgotten.
@@ -161,6 +163,7 @@ impl Scenario {
             | Self::SlowDisks
             | Self::GrownDisk
             | Self::LargeRewrites
+            | Self::PowerCuts
             | Self::FullDisk => lab.is_enclosed,
             Self::WrongClock | Self::TwoClocks | Self::ClockJump | Self::OldDiskWithWrongClock => {
                 lab.has_clocks()
@@ -232,6 +235,7 @@ impl Scenario {
             Self::Drain => return unsettled::drain(lab, a).await,
             Self::MajorityDown => [a, b].into_iter().try_for_each(|node| take_away(lab, node))?,
             Self::KillAll => lab.kill_all()?,
+            Self::PowerCuts => return restarts::cut_power(lab).await,
             Self::RollingRestart => return restart_in_turn(lab).await,
             Self::RestartWhileDown => {
                 take_away(lab, c)?;

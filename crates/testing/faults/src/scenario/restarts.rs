@@ -4,7 +4,7 @@
 use anyhow::{Result, ensure};
 use rand::Rng;
 
-use super::{pause, take_away};
+use super::{cast, pause, take_away};
 use crate::lab::Lab;
 use crate::wait;
 
@@ -52,6 +52,25 @@ pub async fn always_trusted(lab: &mut Lab, away: usize) -> Result<()> {
     pause(lab, 1000, 2000).await?;
     lab.revive(away)?;
     set_always(lab, false).await
+}
+
+/// A later cut may come before the nodes have recovered from the last.
+pub async fn cut_power(lab: &mut Lab) -> Result<()> {
+    lab.write_cache.turn_on()?;
+    lab.expect_service().await?;
+    let (all, mut undone) = (Vec::from_iter(0..lab.nodes()), 0);
+    for round in 0..4 {
+        pause(lab, 100, 2000).await?;
+        let some = &cast(lab)[..lab.rng.random_range(1..=2)];
+        let nodes = if round % 2 == 0 { &all } else { some };
+        undone += lab.cut_power(nodes)?;
+        nodes.iter().try_for_each(|&node| lab.revive(node))?;
+        if round % 2 == 1 {
+            lab.expect_service().await?;
+        }
+    }
+    ensure!(undone > 0, "no cut met an unsynced write, so they prove nothing");
+    Ok(lab.write_cache.turn_off()?)
 }
 
 fn restart_all_but(lab: &mut Lab, away: usize) -> Result<()> {
