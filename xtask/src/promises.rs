@@ -20,12 +20,25 @@ pub struct Args {
     flags: Vec<String>,
 }
 
+/// One short seed with power cuts, under a load that a busy machine can bear, with the build that the tests made.
+pub fn briefly(sh: &Shell) -> Result<()> {
+    if !is_root() {
+        eprintln!("WARNING: NOT TESTED, for want of root: the check of promises");
+        return Ok(());
+    }
+    let flags = "-nodes 3 -shards 1 -with none -slow 4 -families 32 -rate 100 \
+                 -only power-all,power-one,kill,isolate,old-disk-trap 1 30";
+    let (kore, flags) = (tools::testers(sh, "dev")?.join("kore"), flags.split_whitespace());
+    Args { kore: Some(kore), flags: flags.map(String::from).collect() }.run(sh)
+}
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
+}
+
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        ensure!(
-            rustix::process::geteuid().is_root(),
-            "this needs root, for namespaces and loop devices"
-        );
+        ensure!(is_root(), "this needs root, for namespaces and loop devices");
         let Self { kore, flags } = self;
         let kore = kore.map_or_else(|| tools::kore(sh), Ok)?.canonicalize()?;
         tools::for_faults(sh);

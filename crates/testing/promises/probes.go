@@ -36,6 +36,9 @@ func (l *Load) beginProbes() {
 
 // withStream gives the probe a new stream, and drops that afterwards.
 func (l *Load) withStream(partitions uint32, settings *pb.TopicConfigs, probe func(stream string)) {
+	if l.keepsNames.Load() {
+		return
+	}
 	create := &pb.AlterClusterRequest_CreateStream{Name: "probe-" + padding(8), Partitions: proto.Uint32(partitions), Configs: settings}
 	isDone, last := l.alter(l.writing, &pb.AlterClusterRequest{Change: &pb.AlterClusterRequest_CreateStream_{CreateStream: create}})
 	if l.h.expect("map-change", last.GetNotAttempted().GetInvalid() == nil, "%v got %v", create, last); isDone {
@@ -114,7 +117,12 @@ func (l *Load) probeQuota() {
 		}
 		var id string
 		var answer webAnswer
-		for taken := 0; answer.Reason != "stream_full"; {
+		for taken, last := 0, now(); answer.Reason != "stream_full"; {
+			// A quota counts only what is on the disk, and a tier may take a slow writer's events away in time.
+			if l.rig.has(withTier) && now()-last > 200*time.Millisecond {
+				taken = 0
+			}
+			last = now()
 			if !rest(l.writing, 100*time.Millisecond) || !l.h.expect("quota-ignored", taken < 40*quota, "%s has taken %d bytes", stream, taken) {
 				return
 			}

@@ -22,7 +22,7 @@ use self::schedule::{ALL_CORES, Schedule, Stage};
 use self::scratch::{BUILD_BYTES, Scratch, TEST_BYTES, require_room};
 use crate::{
     backups, compaction, compare, conformance, deny, drivers, faults, fleet, ledger, lints,
-    monitoring, sdk, tidy, tools, watchdog,
+    monitoring, promises, sdk, tidy, tools, watchdog,
 };
 
 /// A stage that takes this long has hung. The longest takes a few minutes on an idle machine.
@@ -73,6 +73,7 @@ const STAGES: &[Stage] = &[
             &["--tier", "--only=store-outage,empty-disk,old-disk,kill-all,storm"],
         )
     }),
+    Stage::new("promises", 3, &["build"], promises::briefly),
     Stage::new("compaction", 2, &["build"], compaction::briefly),
     Stage::new("backups", 2, &["build"], backups::briefly),
     Stage::new("ledger", 2, &["build"], ledger::briefly),
