@@ -4,6 +4,8 @@
 //! runs anew, so a count over them only shows that the workload has reached what it is for. See
 //! `journal/sound-ci.md`.
 
+use std::collections::BTreeMap;
+
 use kore_sim::{Features, Judgement, Report};
 use rayon::prelude::*;
 use tracing::Level;
@@ -150,15 +152,32 @@ fn a_fixed_set_passes_with_a_tier_whose_store_fails() {
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    let seeds_with = |flag: &str| {
-        let rests = lines.clone().filter_map(|line| line.strip_prefix(flag));
-        let seeds = rests.filter(|it| !it.starts_with('-')).flat_map(str::split_whitespace);
-        Vec::from_iter(seeds.map(|it| it.parse::<u64>().expect("a seed")))
-    };
-    let relays = Features { relays: true, ..Features::default() };
-    pass("", seeds_with(""), kore_sim::run);
-    pass("--mixed", seeds_with("--mixed"), kore_sim::run_mixed);
-    pass("--relays", seeds_with("--relays"), |seed, trace| kore_sim::run_with(relays, seed, trace));
+    let mut seeds = BTreeMap::<_, Vec<u64>>::new();
+    for line in lines {
+        let (flags, numbers): (Vec<_>, Vec<_>) =
+            line.split_whitespace().partition(|it| it.starts_with("--"));
+        let numbers = numbers.into_iter().map(|it| it.parse::<u64>().expect("a seed"));
+        seeds.entry(flags.join(" ")).or_default().extend(numbers);
+    }
+    let (none, relays) = (Features::default(), Features { relays: true, ..Features::default() });
+    for (flags, seeds) in seeds {
+        pass(&flags, seeds, |seed, trace| match &*flags {
+            "" => kore_sim::run(seed, trace),
+            "--mixed" => kore_sim::run_mixed(seed, trace),
+            "--backups" => kore_sim::run_with_backups(seed, trace),
+            "--backups --indexed" => kore_sim::run_with_indexed_backups(seed, trace),
+            "--backups --follow" => kore_sim::run_with_follower(seed, trace),
+            "--backups --promotions" => kore_sim::run_with_promotions(seed, trace),
+            "--relays" => kore_sim::run_with(relays, seed, trace),
+            "--relays --recovery" => {
+                kore_sim::run_with(Features { recovery: true, ..relays }, seed, trace)
+            }
+            "--timers --snapshots" => {
+                kore_sim::run_with(Features { timers: true, snapshots: true, ..none }, seed, trace)
+            }
+            _ => panic!("no run is known for `{flags}`"),
+        });
+    }
 }
 
 #[test]
