@@ -81,6 +81,35 @@ impl RaftGroupCommand {
     }
 }
 
+/// Fails if [`RaftGroupState::apply`] could, on any state.
+pub fn check_entry(entry: &[u8]) -> postcard::Result<()> {
+    let mut commands = entry.get(TIME_BOUNDS_BYTES..).ok_or(MALFORMED)?;
+    while !commands.is_empty() {
+        let is_sound;
+        (is_sound, commands) = if BatchCommand::begins(commands) {
+            let (command, rest) = BatchCommand::read(commands).ok_or(MALFORMED)?;
+            (command.is_sound(), rest)
+        } else {
+            let (command, rest) = postcard::take_from_bytes::<RaftGroupCommand>(commands)?;
+            (command.names_real_groups(), rest)
+        };
+        is_sound.then_some(()).ok_or(MALFORMED)?;
+    }
+    Ok(())
+}
+
+impl BatchCommand<'_> {
+    /// Whether the parts that [`Self::read`] passes over can be read too.
+    pub fn is_sound(&self) -> bool {
+        match self {
+            Self::Prepare(it) => SubBatchRef::checked(it.sub_batch).is_some(),
+            Self::Decide(it) => SubBatchRef::checked(it.sub_batch).and(it.votes()).is_some(),
+            Self::Resolve(it) => it.decision().is_some(),
+            Self::Forget(_) => true,
+        }
+    }
+}
+
 /// The restore point that an entry holds. A point has a short entry to itself.
 pub fn restore_point_in(entry: &[u8]) -> Option<kore_model::RestorePoint> {
     let command = entry.get(TIME_BOUNDS_BYTES..).filter(|it| it.len() <= COMMAND_BYTES)?;

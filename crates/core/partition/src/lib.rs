@@ -70,7 +70,7 @@ pub use checkpoint::{CheckpointLoader, CheckpointSlice, item_sizes, without_term
 pub use checkpoint_segments::{CHECKPOINT_SEGMENTS_MAX, CheckpointSegments};
 pub use command::{ApplyPosition, Attempt, Decision, Priority, RaftGroupCommand, SessionId};
 pub use defragment::{DefragmentCursor, DefragmentStep, Occupancy};
-pub use entry::{ApplyRole, EntryBuilder, restore_point_in};
+pub use entry::{ApplyRole, EntryBuilder, check_entry, restore_point_in};
 pub use epoch::{EpochStart, epoch, first_term};
 pub use flat::{
     BatchCommand, DecideCommand, ForgetCommand, PackedAttempt, PrepareCommand, ResolveCommand,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kore_model::RaftGroupId;
-use kore_partition::{BatchCommand, SubBatch};
 
 use crate::capacity::plan;
 use crate::cluster::{Cluster, ClusterOutput, Command, Envelope, LeaderId, partitions};
@@ -52,10 +51,5 @@ fn spoil_each_byte(cluster: &Cluster, Envelope { from, to, message }: &Envelope)
 }
 
 fn is_readable(command: &Command) -> bool {
-    match command.read() {
-        Ok(BatchCommand::Prepare(it)) => SubBatch::is_valid(it.sub_batch),
-        Ok(BatchCommand::Decide(it)) => SubBatch::is_valid(it.sub_batch) && it.votes().is_some(),
-        Ok(BatchCommand::Resolve(it)) => it.decision().is_some(),
-        _ => true,
-    }
+    command.read().is_ok_and(|it| it.is_sound())
 }

@@ -11,7 +11,7 @@
 //! newer than every such record, and no entry from before one may be applied to it.
 
 use kore_model::LogIndex;
-use kore_partition::{RaftGroupState, rare};
+use kore_partition::{RaftGroupState, check_entry, rare};
 
 use super::RecoveredRaftGroup;
 use crate::context::WorkerState;
@@ -71,6 +71,8 @@ impl RecoveredRaftGroup {
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
         if let Some(deferred) = &mut self.deferred {
+            // They are applied as the replica opens, which cannot fail.
+            entries.iter().filter_map(LogEntry::command_bytes).try_for_each(check_entry)?;
             deferred.entries.extend(entries);
             deferred.truncated_at = deferred.truncated_at.max(truncated_at);
             return Ok(());
@@ -87,7 +89,7 @@ impl RecoveredRaftGroup {
             self.discard_state(state, effects);
         }
         self.replay_committed(deferred.entries, deferred.truncated_at, state, effects)
-            .expect("a leader wrote it");
+            .expect("each entry has been checked");
     }
 
     fn replay_entries(
@@ -125,5 +127,31 @@ impl RecoveredRaftGroup {
     fn empty_state(&self, state: &WorkerState) -> RaftGroupState {
         let id = self.applier.state.id();
         RaftGroupState::new(id, state.map.layout(), state.map.settings.id_window)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{RaftGroupId, Term};
+    use kore_partition::{EntryBuilder, RaftGroupCommand, TimeBounds};
+
+    use super::*;
+    use crate::WorkerId;
+    use crate::fixture::worker_state;
+
+    #[test]
+    fn a_deferred_entry_that_cannot_be_decoded_fails_the_replay_and_does_not_panic() {
+        let (state, effects) = (&worker_state(WorkerId(1)), &mut Vec::new());
+        let sound = EntryBuilder::new(&RaftGroupCommand::Sweep).finish(TimeBounds::default());
+        let spoilt = [0x7f, 0x81, 0xff].map(|byte| [&sound[..], &[byte]].concat());
+        for payload in [sound.clone(), sound[..5].to_vec()].into_iter().chain(spoilt) {
+            let mut recovered = RecoveredRaftGroup::empty(RaftGroupId(0), state);
+            recovered.deferred = Some(DeferredReplay::default());
+            let entry = LogEntry::of_command(Term(1), LogIndex(1), payload.clone().into());
+            let replayed = recovered.replay_committed(vec![entry], LogIndex(0), state, effects);
+            recovered.finish_replay(state, effects);
+            assert_eq!(replayed.is_ok(), payload == sound, "{payload:?}");
+            assert_eq!(recovered.applier.state.index().0, u64::from(payload == sound));
+        }
     }
 }
