@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Mapping
+from operator import index
 from typing import Self, TypeAlias
 
 from ._values import Data, Duration, Key, Row, to_bytes, to_millis, to_optional_bytes
@@ -44,7 +45,7 @@ class Batch:
         return self._expect(key, pb.KeyCondition(present=pb.Unit()))
 
     def expect_version(self, key: Key, version: int) -> Self:
-        return self._expect(key, pb.KeyCondition(version=version))
+        return self._expect(key, pb.KeyCondition(version=index(version)))
 
     def expect_value(self, key: Key, value: Data) -> Self:
         return self._expect(key, pb.KeyCondition(value=to_bytes(value)))
@@ -54,7 +55,7 @@ class Batch:
         return self.expect_absent(key) if seen is None else self.expect_version(key, seen.version)
 
     def expect_next_offset(self, stream: str, partition: int, offset: int) -> Self:
-        condition = pb.NextOffsetCondition(stream=stream, partition=partition, offset=offset)
+        condition = pb.NextOffsetCondition(stream=stream, partition=index(partition), offset=index(offset))
         self._message.conditions.add(next_offset=condition)
         return self
 
@@ -83,7 +84,7 @@ class Batch:
         An add with a bound returns the sum, and so waits for other adds. With `escrow` it keeps the
         bounds, runs concurrently with them, and returns no sum.
         """
-        return self._write(key, pb.Write(add=pb.Add(delta=delta, floor=floor, ceiling=ceiling, escrow=escrow)))
+        return self._write(key, pb.Write(add=pb.Add(delta=index(delta), floor=floor, ceiling=ceiling, escrow=escrow)))
 
     def append(
         self,
@@ -112,7 +113,8 @@ class Batch:
         self._message.traceparent = traceparent if traceparent and traceparent.isascii() else ""
         return self
 
-    # A part is added only once it is whole, so that a bad argument leaves the batch as it was.
+    # A part is added only once it is whole, so that a bad argument leaves the batch as it was. A required number
+    # goes through `index`, because Protobuf takes None for 0.
 
     def _expect(self, key: Key, condition: pb.KeyCondition) -> Self:
         set_key(condition.key, key)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import operator
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -167,7 +168,7 @@ class Start:
 
     @classmethod
     def at_offset(cls, offset: int) -> Start:
-        return cls("offset", offset)
+        return cls("offset", operator.index(offset))
 
     @classmethod
     def at_time(cls, time: datetime) -> Start:

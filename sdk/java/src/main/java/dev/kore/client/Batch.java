@@ -1,7 +1,5 @@
 package dev.kore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import dev.kore.proto.v1.Add;
 import dev.kore.proto.v1.Append;
@@ -64,7 +62,7 @@ public final class Batch {
   }
 
   public Batch expectValue(Key key, String value) {
-    return expectValue(key, value.getBytes(UTF_8));
+    return expectValue(key, Bytes.encode(value));
   }
 
   /** Aborts the batch unless the key is still as {@link KoreClient#get} found it. */
@@ -96,7 +94,7 @@ public final class Batch {
   }
 
   public Batch put(Key key, String value) {
-    return put(key, value.getBytes(UTF_8));
+    return put(key, Bytes.encode(value));
   }
 
   /** Sets the key's value. The key lives at least this long, and is removed soon after. */
@@ -106,7 +104,7 @@ public final class Batch {
   }
 
   public Batch put(Key key, String value, Duration ttl) {
-    return put(key, value.getBytes(UTF_8), ttl);
+    return put(key, Bytes.encode(value), ttl);
   }
 
   /** Removes the key, if it exists. */

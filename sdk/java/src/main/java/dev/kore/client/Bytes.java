@@ -7,7 +7,19 @@ final class Bytes {
   private Bytes() {}
 
   static byte[] of(String text) {
-    return text == null ? null : text.getBytes(UTF_8);
+    return text == null ? null : encode(text);
+  }
+
+  /** Refuses half a surrogate pair. Java would encode it as "?", so two keys could become one. */
+  static byte[] encode(String text) {
+    for (int i = 0; i < text.length(); ) {
+      int codePoint = text.codePointAt(i);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException("a text has half a surrogate pair at index " + i);
+      }
+      i += Character.charCount(codePoint);
+    }
+    return text.getBytes(UTF_8);
   }
 
   static String text(byte[] bytes) {

@@ -1,7 +1,5 @@
 package dev.kore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 
@@ -15,7 +13,7 @@ public final class Key {
 
   /** Returns the key whose bytes are the name in UTF-8. */
   public static Key of(String table, String name) {
-    return of(table, ByteString.copyFromUtf8(name));
+    return of(table, ByteString.copyFrom(Bytes.encode(name)));
   }
 
   public static Key of(String table, byte[] bytes) {
@@ -35,7 +33,7 @@ public final class Key {
   }
 
   public Key routedBy(String routingKey) {
-    return routedBy(routingKey.getBytes(UTF_8));
+    return routedBy(Bytes.encode(routingKey));
   }
 
   public String table() {

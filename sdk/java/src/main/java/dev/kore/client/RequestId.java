@@ -49,7 +49,8 @@ public final class RequestId implements Serializable {
     if (!message.hasChosen()) {
       throw new IllegalStateException("only a chosen ID has a routing key");
     }
-    return of(message.getChosen().toBuilder().setRoutingKey(ByteString.copyFromUtf8(routingKey)));
+    ByteString key = ByteString.copyFrom(Bytes.encode(routingKey));
+    return of(message.getChosen().toBuilder().setRoutingKey(key));
   }
 
   /** Reads the text of an ID that a client generated: 32 hex digits. */
@@ -67,7 +68,7 @@ public final class RequestId implements Serializable {
 
   private static ChosenId.Builder named(String name, Duration keep) {
     return ChosenId.newBuilder()
-        .setName(ByteString.copyFromUtf8(name))
+        .setName(ByteString.copyFrom(Bytes.encode(name)))
         .setKeepMs(Time.millis(keep));
   }
 

@@ -1,7 +1,5 @@
 package dev.kore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import dev.kore.proto.v1.Scan.Detail;
 import dev.kore.proto.v1.ScanPage;
@@ -81,7 +79,7 @@ public final class Scan {
   }
 
   public Scan withPrefix(String prefix) {
-    return withPrefix(prefix.getBytes(UTF_8));
+    return withPrefix(Bytes.encode(prefix));
   }
 
   /** Selects the keys from this one on, whichever way the scan goes. */
@@ -90,7 +88,7 @@ public final class Scan {
   }
 
   public Scan from(String key) {
-    return from(key.getBytes(UTF_8));
+    return from(Bytes.encode(key));
   }
 
   /** Selects the keys below this one. */
@@ -99,7 +97,7 @@ public final class Scan {
   }
 
   public Scan to(String key) {
-    return to(key.getBytes(UTF_8));
+    return to(Bytes.encode(key));
   }
 
   /** Begins with the highest key. */
@@ -113,7 +111,7 @@ public final class Scan {
   }
 
   public Scan routedBy(String routingKey) {
-    return routedBy(routingKey.getBytes(UTF_8));
+    return routedBy(Bytes.encode(routingKey));
   }
 
   /** Selects the rows whose JSON values meet this condition too. The nodes test it. */
