@@ -12,7 +12,7 @@ own, later end. A script that kills the first member at that moment lost 20 of 4
 
 1. The coordinator's node looks up what the start stands for, in each partition that has no committed offset (`api/group_start.rs`).
 2. The coordinator keeps those offsets only if the member is the stream's first. A member that reads from the oldest event has no committed offset yet,
-   so a later member's start would make it skip events.
+   so a later member's start would make it skip events. That holds after it has gone too ([bug 9314](bugs/bug-9314-later-start-skips-a-backlog.md)).
 3. The group's store reads the offsets' rows, and adds the absent ones to the batch that saves the member, on the condition that they are still absent.
    No reply goes out before that batch has committed, so every join that returns has a durable start behind it.
 

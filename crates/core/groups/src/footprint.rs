@@ -92,7 +92,9 @@ fn assigned(group: &Group) -> usize {
 
 pub fn of_group(group: &Group) -> usize {
     let members = match &group.members {
-        Members::Native(native) => native.len() * MEMBER_BYTES + native.retry_bytes(),
+        Members::Native(native) => {
+            native.len() * MEMBER_BYTES + native.retry_bytes() + native.begun.bytes()
+        }
         Members::Classic(classic) => classic.bytes(),
         Members::Incremental(incremental) => incremental.bytes(),
     };

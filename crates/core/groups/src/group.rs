@@ -22,6 +22,10 @@ use crate::native::NativeMembers;
 use crate::streams::StreamPartitionId;
 use crate::{GroupCaller, limits};
 
+/// The length of an empty list. Before cluster version 8, a row could end in a list of handlers' crashes,
+/// which was never empty, and is ignored.
+const NO_CRASHES: u8 = 0;
+
 /// A consumer group. It is stored as the value of the group's row.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Group {
@@ -50,13 +54,15 @@ pub struct Ownership<'a> {
 }
 
 impl Group {
-    /// Returns the value of the group's row. The instance names of native members,
-    /// or a Kafka group's `unused_since`, follow the rest, and only if there are any. So a
-    /// version that does not know of them can still read the row.
+    /// Returns the value of the group's row. The instance names of native members and the partitions
+    /// that they have begun, or a Kafka group's `unused_since`, follow the rest, if there are any.
     pub fn encode(&self) -> Vec<u8> {
         let row = postcard::to_stdvec(self).expect("memory has no limit");
         let extended = match (&self.members, self.unused_since) {
             (Members::Native(native), _) => match native.instances() {
+                instances if !native.begun.is_empty() => {
+                    postcard::to_extend(&(instances, NO_CRASHES, &native.begun), row)
+                }
                 instances if instances.is_empty() => Ok(row),
                 instances => postcard::to_extend(&instances, row),
             },
@@ -72,9 +78,11 @@ impl Group {
         match &mut group.members {
             _ if rest.is_empty() => {}
             Members::Native(native) => {
-                // Before cluster version 8, the crashes of handlers may follow. They are ignored.
-                let (instances, _) = postcard::take_from_bytes(rest).expect(VALID);
+                let (instances, rest) = postcard::take_from_bytes(rest).expect(VALID);
                 native.restore_instances(instances);
+                if let [NO_CRASHES, begun @ ..] = rest {
+                    native.begun = postcard::from_bytes(begun).expect(VALID);
+                }
             }
             _ => group.unused_since = Some(postcard::from_bytes(rest).expect(VALID)),
         }
@@ -153,7 +161,7 @@ impl Members {
                 Self::Classic(classic) => classic.leave(&member, instance.as_ref(), cx)?,
                 Self::Incremental(members) => members.leave(&member, instance.as_ref(), cx)?,
             },
-            GroupRequest::CommitOffsets { identity, offsets } => {
+            GroupRequest::CommitOffsets { identity, offsets, .. } => {
                 let refused = self.commit_offsets(identity, offsets, cx)?;
                 if !refused.is_empty() {
                     cx.reply(
@@ -175,6 +183,12 @@ impl Members {
             }
             GroupRequest::FetchOffsets(_) | GroupRequest::Describe => {
                 unreachable!("these change nothing")
+            }
+        }
+        if let Self::Native(native) = self {
+            // A partition whose offset is deleted, or made negative, takes the next first member's start.
+            for &partition in &cx.changes.resets {
+                cx.changes.is_changed |= native.begun.remove(partition);
             }
         }
         cx.reply(caller, Ok(GroupResponse::Done));

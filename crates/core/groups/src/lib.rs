@@ -18,6 +18,7 @@
 //!   every batch that passed the check against the old row. So the committed offset that a new
 //!   owner reads is the old owner's last.
 
+mod begun;
 mod classic;
 mod context;
 mod coordinator;
@@ -55,4 +56,5 @@ pub use store::DORMANT_PREFIX;
 #[expect(dead_code, reason = "only the layout is wanted")]
 pub struct EncodedTypes {
     group: group::Group,
+    begun: begun::BegunPartitions,
 }

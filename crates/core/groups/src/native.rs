@@ -24,6 +24,7 @@ use kore_model::group::{
 use kore_model::{Generation, Name, NotAttempted, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
+use crate::begun::BegunPartitions;
 use crate::context::GroupContext;
 use crate::footprint::Growth;
 use crate::group::Ownership;
@@ -38,6 +39,9 @@ const IDLE_RELEASE_TIMEOUTS_MAX: u32 = 10;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct NativeMembers {
     by_stream: BTreeMap<StreamId, Subscribers>,
+    /// It is saved apart from the rest. See [`crate::group::Group::encode`].
+    #[serde(skip)]
+    pub begun: BegunPartitions,
 }
 
 /// The members that subscribe to one stream. There is at least one.
@@ -300,7 +304,8 @@ impl NativeMembers {
         let is_first = !self.by_stream.contains_key(&stream.id);
         if is_first && heartbeat.subscription.stream_id.is_none_or(|id| id == stream.id) {
             let starts = heartbeat.start_offsets.iter().filter(|(it, _)| partitions.contains(it));
-            cx.changes.starts.extend(starts.map(|(&it, &offset)| ((stream.id, it), offset)));
+            let starts = starts.map(|(&it, &offset)| ((stream.id, it), offset));
+            cx.changes.starts.extend(starts.filter(|it| !self.begun.contains(it.0)));
         }
         let mut member = Member {
             instance: heartbeat.instance.clone(),
@@ -325,7 +330,7 @@ impl NativeMembers {
         cx: &mut GroupContext,
         must_leave: impl Fn(&Name, &Member) -> bool,
     ) {
-        self.by_stream.retain(|_, subscribers| {
+        self.by_stream.retain(|&stream, subscribers| {
             let before = subscribers.members.len();
             subscribers.members.retain(|name, member| {
                 let stays = !must_leave(name, member);
@@ -334,6 +339,11 @@ impl NativeMembers {
             });
             if subscribers.members.len() < before {
                 subscribers.balance(cx);
+            }
+            if subscribers.members.is_empty() {
+                subscribers.partitions.iter().for_each(|&it| self.begun.insert((stream, it)));
+                self.begun.keep_only(&cx.metadata.streams);
+                cx.mark_changed();
             }
             !subscribers.members.is_empty()
         });

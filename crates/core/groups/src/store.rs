@@ -255,6 +255,8 @@ impl GroupStore {
                     *generation = self.retired.0.max(*generation);
                 }
                 let mut is_deleted = request == GroupRequest::Delete;
+                let is_new_and_native = !self.exists
+                    && matches!(request, GroupRequest::CommitOffsets { is_native: true, .. });
                 let mut changes = self.with_context(map, rng, |members, cx| {
                     cx.may_grow = may_grow;
                     if let Err(error) = members.handle_request(caller, request, cx) {
@@ -269,6 +271,9 @@ impl GroupStore {
                     self.fencing.on_delete();
                 }
                 self.exists = (self.exists || changes.is_changed) && !is_deleted;
+                if is_new_and_native && self.exists {
+                    self.group.members = Members::Native(Default::default());
+                }
                 return self.queue_changes(changes);
             }
         };
@@ -415,11 +420,13 @@ impl GroupStore {
     pub fn on_committed(&mut self, rows: &[Option<Row>]) {
         let mut saving = self.saving.take().expect("a batch was running");
         if !saving.starts.is_empty() {
-            let absent = saving.starts.drain(..).zip(rows).filter(|(_, row)| row.is_none());
-            saving.batch = absent.fold(saving.batch, |batch, ((key, start), _)| {
-                batch
-                    .expect(key.clone(), Expect::Absent)
-                    .put(key, CommittedOffset::at(start).encode())
+            let is_valid = |it: &Row| CommittedOffset::decode(&it.value).valid_offset().is_some();
+            let starts = saving.starts.drain(..).zip(rows);
+            let lacking = starts.filter(|(_, row)| !row.as_ref().is_some_and(is_valid));
+            saving.batch = lacking.fold(saving.batch, |batch, ((key, start), row)| {
+                let unchanged =
+                    row.as_ref().map_or(Expect::Absent, |it| Expect::Version(it.version));
+                batch.expect(key.clone(), unchanged).put(key, CommittedOffset::at(start).encode())
             });
             self.saving = Some(Saving { stage: SaveStage::Due, ..saving });
             return;
@@ -494,7 +501,8 @@ impl GroupStore {
         }
         for (partition, start) in starts {
             match unsaved.offsets.get_mut(&partition) {
-                Some(offset) => _ = offset.get_or_insert(CommittedOffset::at(start)),
+                Some(Some(offset)) if offset.valid_offset().is_some() => {}
+                Some(offset) => *offset = Some(CommittedOffset::at(start)),
                 None => _ = unsaved.starts.entry(partition).or_insert(start),
             }
         }
@@ -590,7 +598,7 @@ mod tests {
             let change = MetadataChange::CreateStream { name, partitions: None, retention };
             map.apply(MetadataProposal { token, change }).unwrap();
             let offsets = vec![(first, CommittedOffset { offset: Offset(1), metadata: "".into() })];
-            let commit = GroupRequest::CommitOffsets { identity: None, offsets };
+            let commit = GroupRequest::CommitOffsets { is_native: false, identity: None, offsets };
             store.handle_request(GroupCaller(2 * token), commit, true, &map, rng);
             store.handle_request(GroupCaller(2 * token + 1), GroupRequest::Delete, true, &map, rng);
         }

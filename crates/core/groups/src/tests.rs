@@ -148,8 +148,15 @@ impl Rig {
     fn commit(&mut self, group: u64, streams: usize) {
         let offsets =
             last_partitions(streams).into_iter().map(|it| (it, CommittedOffset::at(Offset(1))));
-        self.ask(group, GroupRequest::CommitOffsets { identity: None, offsets: offsets.collect() })
-            .unwrap();
+        self.ask(
+            group,
+            GroupRequest::CommitOffsets {
+                is_native: false,
+                identity: None,
+                offsets: offsets.collect(),
+            },
+        )
+        .unwrap();
     }
 
     /// A heartbeat of the group's only member, which subscribes to the first eight streams.
@@ -355,7 +362,8 @@ fn a_start_that_no_batch_could_hold_is_refused() {
 fn starts_resets_and_deletions_in_one_batch_keep_their_order() {
     let first = StreamPartitionRef { stream: stream(0), partition: StreamPartition(0) };
     let offsets = |at| vec![(first.clone(), CommittedOffset::at(Offset(at)))];
-    let reset = |at| GroupRequest::CommitOffsets { identity: None, offsets: offsets(at) };
+    let reset =
+        |at| GroupRequest::CommitOffsets { is_native: false, identity: None, offsets: offsets(at) };
     let leave = || GroupRequest::Leave { member: "m".into(), instance: None };
     let mut rig = Rig::with_streams(0);
     rig.create(0, Some(1));

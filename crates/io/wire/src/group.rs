@@ -63,7 +63,7 @@ impl From<NativeGroupRequest> for GroupRequest {
                 Self::FetchOffsets(Some(of).filter(|of| !of.is_empty()))
             }
             NativeGroupRequest::ResetOffsets(offsets) => {
-                Self::CommitOffsets { identity: None, offsets }
+                Self::CommitOffsets { is_native: true, identity: None, offsets }
             }
             NativeGroupRequest::Describe => Self::Describe,
             NativeGroupRequest::Delete => Self::Delete,

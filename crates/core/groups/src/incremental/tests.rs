@@ -202,7 +202,11 @@ impl Client {
         let partition = StreamPartitionRef { stream, partition: partition.1 };
         let identity = Some(MemberIdentity { member, instance, generation });
         let offsets = vec![(partition, CommittedOffset::default())];
-        Some(coordinator.ask(GroupRequest::CommitOffsets { identity, offsets }).map(drop))
+        Some(
+            coordinator
+                .ask(GroupRequest::CommitOffsets { is_native: false, identity, offsets })
+                .map(drop),
+        )
     }
 }
 

@@ -33,6 +33,8 @@ pub enum GroupRequest {
     CommitOffsets {
         identity: Option<MemberIdentity>,
         offsets: Vec<(StreamPartitionRef, CommittedOffset)>,
+        /// Whether a native client sent it. A group that it creates is then native, and never expires.
+        is_native: bool,
     },
     /// Deletes committed offsets that no member is using.
     DeleteOffsets(Vec<StreamPartitionRef>),

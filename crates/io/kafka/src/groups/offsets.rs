@@ -52,7 +52,7 @@ impl<H: BrokerBackend> Broker<H> {
         let identity =
             member_identity(&request.member_id, request.group_instance_id.as_deref(), generation);
         let identity = (generation >= 0 || !identity.member.is_empty()).then_some(identity);
-        let commit = GroupRequest::CommitOffsets { identity, offsets };
+        let commit = GroupRequest::CommitOffsets { is_native: false, identity, offsets };
         // The error is for the refused partitions, or for all if there is no list of them.
         let (error, refused) =
             match self.change_group(requester, name(&request.group_id), commit).await {

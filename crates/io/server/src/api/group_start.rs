@@ -38,7 +38,8 @@ impl Api {
         if let GroupResponse::Offsets(committed) =
             self.groups.request(principal, group.clone(), fetch).await?
         {
-            committed.iter().for_each(|(of, _)| _ = fresh.remove(&of.partition));
+            let valid = committed.iter().filter(|(_, it)| it.valid_offset().is_some());
+            valid.for_each(|(of, _)| _ = fresh.remove(&of.partition));
         }
         let starts =
             fresh.into_iter().map(|partition| ReadPosition { partition, start: beat.start });

@@ -82,7 +82,11 @@ impl ClassicMember {
                     .collect();
                 (
                     Stage::Committing(ends),
-                    Some(GroupRequest::CommitOffsets { identity: Some(self.identity()), offsets }),
+                    Some(GroupRequest::CommitOffsets {
+                        is_native: false,
+                        identity: Some(self.identity()),
+                        offsets,
+                    }),
                 )
             }
             (Stage::Committing(ends), Some(Ok(_))) => {

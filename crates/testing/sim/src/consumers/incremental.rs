@@ -132,7 +132,10 @@ impl IncrementalMember {
                     .collect();
                 let (member, instance) = (self.member.clone(), self.instance.clone());
                 let identity = Some(MemberIdentity { member, instance, generation });
-                (Stage::Committing(ends), GroupRequest::CommitOffsets { identity, offsets })
+                (
+                    Stage::Committing(ends),
+                    GroupRequest::CommitOffsets { is_native: false, identity, offsets },
+                )
             }
             _ => return self.rest(faults, world),
         };

@@ -147,7 +147,7 @@ impl Exchange {
                 }
             }
             (
-                GroupRequest::CommitOffsets { identity: Some(by), offsets },
+                GroupRequest::CommitOffsets { identity: Some(by), offsets, .. },
                 Ok(_) | Err(GroupError::UnknownOutcome),
             ) => {
                 let (generation, began, acknowledged) =

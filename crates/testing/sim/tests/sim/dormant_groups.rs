@@ -39,7 +39,11 @@ impl Story {
         for &group in groups {
             let request = match committed.contains(&group) {
                 true => GroupRequest::FetchOffsets(None),
-                false => GroupRequest::CommitOffsets { identity: None, offsets: offsets(group) },
+                false => GroupRequest::CommitOffsets {
+                    is_native: false,
+                    identity: None,
+                    offsets: offsets(group),
+                },
             };
             callers.push((group, world.ask_group(host, names[group].clone(), request)));
             world.run_for(Duration::from_millis(rng.random_range(0..10)))?;

@@ -200,6 +200,7 @@ fn sync(by: &MemberIdentity, holder: Option<&MemberIdentity>) -> GroupRequest {
 
 fn commit_offset(by: Option<&MemberIdentity>, offset: u64) -> GroupRequest {
     GroupRequest::CommitOffsets {
+        is_native: false,
         identity: by.cloned(),
         offsets: vec![(partition_ref(), CommittedOffset::at(Offset(offset)))],
     }
@@ -396,7 +397,11 @@ fn a_kafka_member_commits_its_own_partition_beside_one_that_is_refused() -> Judg
     let at = |offset| CommittedOffset::at(Offset(offset));
     let offsets = vec![(partition_ref(), at(9)), (own.clone(), at(5))];
     assert_eq!(
-        story.ask(GroupRequest::CommitOffsets { identity: Some(other), offsets })?,
+        story.ask(GroupRequest::CommitOffsets {
+            is_native: false,
+            identity: Some(other),
+            offsets
+        })?,
         Ok(GroupResponse::CommittedExcept(vec![partition_ref()], GroupError::Rebalancing))
     );
     assert_eq!(

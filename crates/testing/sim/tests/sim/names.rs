@@ -128,7 +128,7 @@ fn with_a_coordinator_that_missed_the_remaking() -> Judgement<(World, HostId)> {
 fn commit(offset: u64) -> GroupRequest {
     let first = StreamPartitionRef { stream: "s".into(), partition: StreamPartition(0) };
     let offsets = vec![(first, CommittedOffset::at(Offset(offset)))];
-    GroupRequest::CommitOffsets { identity: None, offsets }
+    GroupRequest::CommitOffsets { is_native: false, identity: None, offsets }
 }
 
 fn offsets_once_it_has_the_map(world: &mut World, coordinator: HostId) -> Judgement<Vec<Offset>> {

@@ -10,7 +10,7 @@ fn join_at(member: &str, offset: u64) -> GroupRequest {
 
 fn reset(offset: u64) -> GroupRequest {
     let offsets = vec![(partition_ref(), CommittedOffset::at(Offset(offset)))];
-    GroupRequest::CommitOffsets { identity: None, offsets }
+    GroupRequest::CommitOffsets { is_native: false, identity: None, offsets }
 }
 
 #[test]
@@ -42,5 +42,36 @@ fn a_start_does_not_move_a_member_that_reads_from_the_oldest_event() -> Judgemen
     story.ask(heartbeat("oldest"))?.unwrap();
     story.ask(join_at("latest", 9))?.unwrap();
     assert_eq!(story.committed_offset()?, None);
+    Ok(())
+}
+
+fn leave(member: &str) -> GroupRequest {
+    GroupRequest::Leave { member: member.into(), instance: None }
+}
+
+#[test]
+fn a_start_does_not_move_a_group_whose_former_member_read_from_the_oldest_event() -> Judgement {
+    let mut story = Story::new()?;
+    story.ask(heartbeat("oldest"))?.unwrap();
+    story.ask(leave("oldest"))?.unwrap();
+    let coordinator = story.coordinator();
+    story.0.cluster.pause(coordinator);
+    story.0.run_for(Duration::from_secs(2))?;
+    story.0.cluster.resume(coordinator);
+    story.0.run_for(Duration::from_secs(2))?;
+    story.ask(join_at("latest", 9))?.unwrap();
+    assert_eq!(story.committed_offset()?, None);
+    Ok(())
+}
+
+/// Kafka's clients commit -1 to say that a partition has no offset.
+#[test]
+fn a_start_replaces_a_negative_offset() -> Judgement {
+    let mut story = Story::new()?;
+    story.ask(heartbeat("oldest"))?.unwrap();
+    story.ask(leave("oldest"))?.unwrap();
+    story.ask(reset(u64::MAX))?.unwrap();
+    story.ask(join_at("latest", 9))?.unwrap();
+    assert_eq!(story.committed_offset()?, Some(Offset(9)));
     Ok(())
 }
