@@ -71,6 +71,10 @@ pub enum PipelineRequest {
         correlation_id: u64,
         call: Box<GroupCall>,
     },
+    /// It is refused as `incompatible`. A processor could take `malformed` for its event's failure.
+    UnknownGroupCall {
+        correlation_id: u64,
+    },
     AlterCluster {
         correlation_id: u64,
         request: Box<AlterCluster>,
@@ -169,6 +173,9 @@ impl From<pb::Call> for PipelineRequest {
             }
             Some(call::Request::TermOfPartition(partition)) => {
                 Self::Term { correlation_id, partition: PartitionId(partition) }
+            }
+            Some(call::Request::Group(request)) if request.request.is_none() => {
+                Self::UnknownGroupCall { correlation_id }
             }
             Some(call::Request::Group(request)) => GroupCall::try_from(*request)
                 .map_or_else(invalid, |call| Self::Group { correlation_id, call: call.into() }),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use kore_control::{Permission, RebuildOrder, Right};
+use kore_model::group::GroupError;
 use kore_model::{Invalid, NotAttempted, RaftGroupId, Response};
 use kore_node::{Input, WorkerId};
 use kore_wire::pb::UpgradeStep;
@@ -185,8 +186,13 @@ impl Kore for GrpcService {
     async fn group(&self, request: Request<pb::GroupRequest>) -> Reply<pb::GroupResponse> {
         let principal = self.principal(&request)?;
         let from = request.extensions().get::<GrpcConnection>().map(|connection| connection.from);
+        if request.get_ref().request.is_none() {
+            return reply(Err(GroupError::Incompatible));
+        }
         reply(match self.admit::<_, GroupCall>(&principal, request.into_inner()) {
-            Ok((call, permit)) => self.0.group(&principal, call, from, permit.cost).await,
+            Ok((call, permit)) => {
+                self.0.visible_group_response(&principal, call, from, permit.cost).await
+            }
             Err(why) => Err(why.into()),
         })
     }

@@ -21,6 +21,7 @@ mod detours;
 mod dormant_groups;
 mod forwarded;
 mod framed;
+mod group_retries;
 mod group_start;
 mod groups;
 mod grpc_health;

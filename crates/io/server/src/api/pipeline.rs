@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kore_model::group::GroupResult;
+use kore_model::group::{GroupError, GroupResult};
 use kore_model::{Instant, NotAttempted, Request, Response, ScanView, UnknownOutcome};
 use kore_node::Job;
 use kore_wire::{
@@ -74,6 +74,12 @@ impl Api {
                 correlation_id,
                 self.reserve_task(principal, cost).map(|permit| Route::Group(call, permit)),
             ),
+            PipelineRequest::UnknownGroupCall { correlation_id } => {
+                sink.deliver(
+                    self.count_group_result(correlation_id, Err(GroupError::Incompatible)),
+                );
+                return None;
+            }
             PipelineRequest::AlterCluster { correlation_id, request } => {
                 let permit = self.reserve_task(principal, cost);
                 (correlation_id, permit.map(|permit| Route::AlterCluster(request, permit)))
@@ -108,7 +114,8 @@ impl Api {
             Ok(Route::Group(call, permit)) => {
                 let (api, principal) = (self.clone(), principal.clone());
                 self.runtime.spawn(async move {
-                    let result = api.group(&principal, *call, None, permit.cost).await;
+                    let result =
+                        api.visible_group_response(&principal, *call, None, permit.cost).await;
                     sink.deliver(api.count_group_result(correlation_id, result));
                     drop(permit);
                 });

@@ -96,3 +96,30 @@ async fn a_replay_passes_many_headers_and_a_lost_original() {
     assert_eq!(replay().await, Ok(0));
     assert_eq!(kore.client.end_offset(STREAM, StreamPartition(0)).await, Ok(Offset(LETTERS)));
 }
+
+/// Only Kafka's groups expire.
+#[tokio::test]
+async fn a_group_that_a_native_reset_creates_is_native() {
+    let kore = Kore::start(1).await;
+    kore.run("group reset ledger payments --to-end").text();
+    let summary = kore.client.describe_group(GROUP).await.unwrap().description.summary;
+    assert_eq!(summary.protocol_type, kore_client::GroupSummary::NATIVE);
+}
+
+/// A processor of 0.2.0 announces each call of its handler with such a request. It takes `malformed`
+/// for its event's failure, and makes a dead letter.
+#[tokio::test]
+async fn a_group_request_of_an_unknown_kind_is_refused_as_incompatible() {
+    use kore_wire::pb::{self, call::Request, call_response::Response};
+
+    let kore = Kore::start(1).await;
+    let (mut node, unknown) =
+        (kore.plain(0).await, pb::GroupRequest { group: GROUP.into(), ..Default::default() });
+    let refusal = pb::GroupResponse::from(Err(kore_client::GroupError::Incompatible));
+    assert_eq!(node.group(unknown.clone()).await.unwrap().into_inner(), refusal);
+
+    let call = pb::Call { request: Some(Request::Group(unknown.into())), ..Default::default() };
+    let mut responses = node.pipeline(futures::stream::iter([call])).await.unwrap().into_inner();
+    let response = responses.message().await.unwrap().unwrap().response;
+    assert_eq!(response, Some(Response::Group(refusal.into())));
+}

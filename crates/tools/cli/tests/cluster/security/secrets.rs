@@ -3,10 +3,10 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 
-use kore_client::Token;
+use kore_client::{Batch, Client, Expect, RetryPolicy, Token};
 
 use crate::support::command::{command, finish};
-use crate::support::{Kore, TABLE, soon, until};
+use crate::support::{Kore, STREAM, TABLE, key, soon, until};
 
 #[test]
 fn a_token_that_is_given_as_a_files_name_is_not_printed() {
@@ -106,4 +106,29 @@ async fn the_command_reads_credentials_from_pipes() {
     }
     let listed = soon(list.kill_on_drop(true).output()).await.unwrap();
     assert!(String::from_utf8_lossy(&listed.stdout).contains(TABLE), "{listed:?}");
+}
+
+#[tokio::test]
+async fn a_groups_last_error_needs_the_right_to_read_all_that_it_may_quote() {
+    const CARD: &str = "card/4111";
+    let kore = Kore::secured(1).await;
+    kore.client.create_stream("dead", Some(1), Default::default()).await.unwrap();
+    kore.client.append(STREAM, kore.event_on(0, "paid")).await.unwrap();
+    let mut processor = kore.member().join_processor(RetryPolicy::new("dead")).await.unwrap();
+    let errors = async |client: &Client| {
+        let description = client.describe_group("ledger").await.unwrap().description;
+        Vec::from_iter(description.retries().map(|(_, it)| it.error.to_string()))
+    };
+    let aborting = async |_: &[_], _: &_| Ok(Batch::new().expect(key(CARD), Expect::Present));
+    while soon(processor.process(aborting)).await.unwrap().failures.is_empty() {}
+    until("the error shows", async || errors(&kore.client).await.concat().contains(CARD)).await;
+
+    let seen_with = async |user, rights: &str| {
+        let token = kore.create_user(user, &format!("read:group:ledger {rights}")).await;
+        errors(&kore.log_in(&token).await).await.concat()
+    };
+    assert_eq!(seen_with("a", "read:table:*").await, "");
+    let hidden = seen_with("b", "read:stream:payments read:table:other*").await;
+    assert_eq!(hidden, "(hidden without the right read:table:*)");
+    assert!(seen_with("c", "read:stream:payments read:table:*").await.contains(CARD));
 }
