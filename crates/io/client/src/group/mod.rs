@@ -6,6 +6,7 @@ mod committer;
 mod consumer;
 mod coordinator;
 mod dead_letter;
+mod letter_survey;
 mod position;
 mod processor;
 mod read_ahead;

@@ -3,18 +3,17 @@
 //! The replay is itself a consumer group, which appends each original in the same commit as its
 //! offset. So each dead letter is replayed exactly once, however often a replay is killed or rerun.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_model::{
-    Append, Batch, Event, Invalid, Name, NotAttempted, Offset, StreamPartition, limits,
-};
+use kore_model::{Append, Batch, Event, Invalid, Name, NotAttempted, limits};
 use kore_records::Record;
-use kore_wire::{Fetch, ReadPosition, Start};
-use tokio::time::timeout;
+use kore_wire::{Fetch, Start};
+use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use super::consumer::is_transient;
+use super::letter_survey::{Offsets, Place};
 use super::{Consumer, DeadLetter};
 use crate::{Client, ConsumerRecord, Error};
 
@@ -24,10 +23,16 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far the commit times of two partitions may disagree.
 const CLOCK_SKEW_MAX: Duration = Duration::from_secs(1);
 
-type Offsets = BTreeMap<StreamPartition, Offset>;
-
-/// The letters whose originals are lost.
-type Passed = BTreeSet<(StreamPartition, Offset)>;
+/// One replay, once it has joined its group.
+struct Replay<'a> {
+    client: &'a Client,
+    target: Name,
+    /// Its letters, in order. It passes all others.
+    due: Vec<Place>,
+    ends: Offsets,
+    /// The letters whose originals are lost.
+    lost: BTreeSet<Place>,
+}
 
 impl Client {
     /// Appends to `target` the original of each dead letter that `group` has not replayed yet, and
@@ -35,47 +40,56 @@ impl Client {
     /// an event that fails again cannot make it loop.
     ///
     /// Every group that reads `target` gets the events. If it is their original stream, groups that
-    /// processed them the first time get them twice.
+    /// processed them the first time get them twice. For that reason it refuses a stream that has the
+    /// letters of several groups: use [`Self::replay_dead_letters_of`].
     ///
     /// A letter whose original is lost holds up no other. The replay passes it, and fails at the end.
+    /// It also fails once nothing has committed for the client's timeout.
     pub async fn replay_dead_letters(
         &self,
         group: Name,
         dead_letters: Name,
         target: Name,
     ) -> Result<u64, Error> {
+        self.replay_dead_letters_of(None, group, dead_letters, target).await
+    }
+
+    /// Like [`Self::replay_dead_letters`], but only for the letters of the group `owner`, if there is
+    /// one. If the stream has others too, the progress is kept in the group `GROUP.OWNER`.
+    pub async fn replay_dead_letters_of(
+        &self,
+        owner: Option<Name>,
+        group: Name,
+        dead_letters: Name,
+        target: Name,
+    ) -> Result<u64, Error> {
         self.stream(&target).await?;
-        let partitions = self.stream(&dead_letters).await?.partitions;
-        let all = |start| {
-            (0..partitions).map(|p| ReadPosition { partition: StreamPartition(p), start }).collect()
-        };
         // A static member does not wait for a replay that was killed, and fences one that still runs.
-        let member =
-            self.consumer(group.clone(), dead_letters.clone()).name("replay").instance("replay");
-        let mut consumer = member.join().await?;
+        let join = |group: &Name| {
+            self.consumer(group.clone(), dead_letters.clone())
+                .name("replay")
+                .instance("replay")
+                .join()
+        };
+        let mut consumer = join(&group).await?;
         let replaying = async {
-            let oldest = self.resolve_offsets(&dead_letters, all(Start::OLDEST)).await?;
-            let ends = self.resolve_offsets(&dead_letters, all(Start::End)).await?;
-            let left = async || {
-                let mut starts = oldest.clone();
-                let committed = self.committed_offsets(group.clone()).await?.into_iter();
-                let committed = committed.filter(|(of, _)| of.stream == dead_letters);
-                starts.extend(committed.map(|(of, offset)| (of.partition, offset)));
-                Ok::<u64, Error>(
-                    ends.iter().map(|(p, end)| end.0.saturating_sub(starts[p].0)).sum(),
-                )
-            };
-            let (total, mut passed) = (left().await?, Passed::new());
-            while left().await? > 0 {
-                self.replay_some(&mut consumer, &ends, &target, &mut passed).await?;
+            let mut letters = self.survey_letters(&dead_letters).await?;
+            let owner = letters.choose_owner(owner)?;
+            let own_group = Name::from(format!("{group}.{owner}"));
+            if letters.is_shared() {
+                _ = std::mem::replace(&mut consumer, join(&own_group).await?).leave().await;
             }
-            let Some((partition, offset)) = passed.first() else { return Ok(total) };
-            let why = format!(
-                "{} of {total} letters could not be replayed, and were passed: the original of \
-                 offset {offset} of partition {partition} is not in its stream",
-                passed.len()
-            );
-            Err(Invalid::Malformed(why).into())
+            // Either group may have replayed some, since a stream can become shared, and be trimmed.
+            let mut due = letters.take_of(&owner);
+            let may_exist = !owner.is_empty() && own_group.len() <= limits::NAME_BYTES;
+            for group in [&group].into_iter().chain(may_exist.then_some(&own_group)) {
+                let done = self.offsets_in(group, &dead_letters).await?;
+                due.retain(|(partition, offset)| done.get(partition).is_none_or(|it| it <= offset));
+            }
+            let (ends, lost) = (letters.ends, BTreeSet::new());
+            Replay { client: self, target, due, ends, lost }
+                .run(&mut consumer, letters.starts)
+                .await
         };
         let replayed = replaying.await;
         // If this fails, the member's session times out.
@@ -83,72 +97,21 @@ impl Client {
         replayed
     }
 
-    async fn replay_some(
-        &self,
-        consumer: &mut Consumer,
-        ends: &Offsets,
-        target: &Name,
-        passed: &mut Passed,
-    ) -> Result<(), Error> {
-        let Ok(polled) = timeout(POLL_TIMEOUT, consumer.poll_events()).await else { return Ok(()) };
-        // A partition that was added meanwhile has no end.
-        let is_due = |it: &ConsumerRecord| {
-            ends.get(&it.partition).is_some_and(|&end| it.record.offset < end)
-        };
-        let (letters, later): (Vec<_>, Vec<_>) = polled?.into_iter().partition(is_due);
-        let mut rest = &letters[..];
-        while !rest.is_empty() {
-            let (mut batch, mut count, mut bytes, mut headers) = (Batch::new(), 0, 0, 0);
-            while let Some(letter) = rest.get(count) {
-                match self.original(letter, target).await? {
-                    Some(append) => {
-                        bytes += append.event.size();
-                        headers += append.event.headers.len();
-                        // Half a batch leaves room for the offsets, and so does any one event.
-                        let fits =
-                            bytes <= limits::BATCH_BYTES / 2 && headers <= limits::BATCH_HEADERS;
-                        if !fits && count > 0 {
-                            break;
-                        }
-                        batch.events.push(append);
-                    }
-                    None => {
-                        let (partition, offset) = (letter.partition, letter.record.offset);
-                        warn!(%partition, %offset, "a dead letter's original is not in its stream");
-                        passed.insert((partition, offset));
-                    }
-                }
-                count += 1;
-            }
-            let taken;
-            (taken, rest) = rest.split_at(count);
-            match consumer.commit_events(taken, batch).await {
-                Ok(()) => {}
-                Err(error) if is_transient(&error.failure) => {
-                    consumer.back_off();
-                    return Ok(());
-                }
-                Err(error) => return Err(error.into()),
-            }
-        }
-        for event in &later {
-            if !consumer.is_paused(event.partition) {
-                consumer.hold(event.partition, event.record.offset);
-            }
-        }
-        consumer.finish_events().await
+    async fn offsets_in(&self, group: &Name, stream: &Name) -> Result<Offsets, Error> {
+        let committed = self.committed_offsets(group.clone()).await?.into_iter();
+        Ok(committed
+            .filter(|it| it.0.stream == *stream)
+            .map(|(of, at)| (of.partition, at))
+            .collect())
     }
 
     /// Returns `None` if the letter omits its original, and its stream no longer has that.
     async fn original(
         &self,
-        delivered: &ConsumerRecord,
+        letter: DeadLetter,
+        record: &Record,
         target: &Name,
     ) -> Result<Option<Append>, Error> {
-        let ConsumerRecord { partition, record } = delivered;
-        let at = format!("offset {} of partition {partition}", record.offset);
-        let letter = DeadLetter::decode(record.event.clone())
-            .ok_or_else(|| Invalid::Malformed(format!("{at} is not a dead letter")))?;
         let event = match &letter.event {
             Some(event) => Some(event.clone()),
             None => self.fetch_omitted(&letter, record).await?,
@@ -195,5 +158,98 @@ impl Client {
         Ok(first
             .filter(is_original)
             .map(|it| Event { created: it.event.created.or(Some(it.time)), ..it.event }))
+    }
+}
+
+impl Replay<'_> {
+    /// `starts` has each partition's oldest offset. Returns how many letters it replayed.
+    async fn run(mut self, consumer: &mut Consumer, mut starts: Offsets) -> Result<u64, Error> {
+        let (client, config) = (self.client, consumer.config.clone());
+        let (mut moved_at, mut refusal) = (Instant::now(), None);
+        loop {
+            let before = starts.clone();
+            starts.extend(client.offsets_in(&config.group, &config.subscription.stream).await?);
+            if self.ends.iter().all(|(partition, end)| starts[partition] >= *end) {
+                break;
+            } else if starts != before {
+                (moved_at, refusal) = (Instant::now(), None);
+            } else if moved_at.elapsed() > client.timeout {
+                return Err(refusal.unwrap_or(NotAttempted::Unavailable { partition: None }.into()));
+            }
+            refusal = self.replay_some(consumer).await?.or(refusal);
+        }
+        let Some((partition, offset)) = self.lost.first() else { return Ok(self.due.len() as u64) };
+        let why = format!(
+            "{} of {} letters could not be replayed, and were passed: the original of \
+             offset {offset} of partition {partition} is not in its stream",
+            self.lost.len(),
+            self.due.len()
+        );
+        Err(Invalid::Malformed(why).into())
+    }
+
+    /// Replays one poll. Returns the failure of a commit, if that is worth another try.
+    async fn replay_some(&mut self, consumer: &mut Consumer) -> Result<Option<Error>, Error> {
+        let Ok(polled) = timeout(POLL_TIMEOUT, consumer.poll_events()).await else {
+            return Ok(None);
+        };
+        // A partition that was added meanwhile has no end.
+        let is_before_end = |it: &ConsumerRecord| {
+            self.ends.get(&it.partition).is_some_and(|&end| it.record.offset < end)
+        };
+        let (letters, later): (Vec<_>, Vec<_>) = polled?.into_iter().partition(is_before_end);
+        let mut rest = &letters[..];
+        while !rest.is_empty() {
+            let (batch, count) = self.next_batch(rest).await?;
+            let taken;
+            (taken, rest) = rest.split_at(count);
+            match consumer.commit_events(taken, batch).await {
+                Ok(()) => {}
+                Err(error) if is_transient(&error.failure) => {
+                    consumer.back_off();
+                    return Ok(Some(error.into()));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        for event in &later {
+            if !consumer.is_paused(event.partition) {
+                consumer.hold(event.partition, event.record.offset);
+            }
+        }
+        consumer.finish_events().await.map(|()| None)
+    }
+
+    /// Returns the batch for the first of these events, and how many it covers. An event that is no
+    /// letter fails only when it is the first, so that the group stands at it.
+    async fn next_batch(&mut self, events: &[ConsumerRecord]) -> Result<(Batch, usize), Error> {
+        let (mut batch, mut bytes, mut headers) = (Batch::new(), 0, 0);
+        for (count, ConsumerRecord { partition, record }) in events.iter().enumerate() {
+            let offset = record.offset;
+            let Some(letter) = DeadLetter::decode(record.event.clone()) else {
+                let why = format!("offset {offset} of partition {partition} is not a dead letter");
+                return if count > 0 {
+                    Ok((batch, count))
+                } else {
+                    Err(Invalid::Malformed(why).into())
+                };
+            };
+            if self.due.binary_search(&(*partition, offset)).is_err() {
+                continue;
+            }
+            let Some(append) = self.client.original(letter, record, &self.target).await? else {
+                warn!(%partition, %offset, "a dead letter's original is not in its stream");
+                self.lost.insert((*partition, offset));
+                continue;
+            };
+            bytes += append.event.size();
+            headers += append.event.headers.len();
+            // Half a batch leaves room for the offsets, and so does any one event.
+            if count > 0 && (bytes > limits::BATCH_BYTES / 2 || headers > limits::BATCH_HEADERS) {
+                return Ok((batch, count));
+            }
+            batch.events.push(append);
+        }
+        Ok((batch, events.len()))
     }
 }

@@ -15,6 +15,9 @@ pub struct Replay {
     /// The stream to append the original events to. Every group that reads it gets them
     #[arg(long, value_name = "STREAM")]
     to: Name,
+    /// Only the letters of this group. It is needed if the stream has those of several
+    #[arg(long, value_name = "GROUP")]
+    of: Option<Name>,
     /// The group whose offsets record what has been replayed [default: DEAD_LETTERS.replay]
     #[arg(long)]
     group: Option<Name>,
@@ -28,11 +31,11 @@ struct Replayed {
 
 impl Replay {
     pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
-        let Self { dead_letters, to, group } = self;
+        let Self { dead_letters, to, of, group } = self;
         client.stream(&dead_letters).await?;
         client.stream(&to).await?;
         let group = group.unwrap_or_else(|| format!("{dead_letters}.replay").into());
-        let replaying = client.replay_dead_letters(group.clone(), dead_letters, to.clone());
+        let replaying = client.replay_dead_letters_of(of, group.clone(), dead_letters, to.clone());
         let replayed = replaying.await.map_err(|error| {
             Failure::new(Kind::Failed, error)
                 .advise(format!(

@@ -79,6 +79,7 @@ mod reboots;
 mod recovery;
 mod refused_connections;
 mod relays;
+mod replays;
 mod request_ids;
 mod restarts;
 mod restored_sizes;
