@@ -36,7 +36,7 @@ Examples:
         changes: Option<Name>,
         /// Keep the change stream's events at least this long [default: 7d]
         #[arg(long, value_name = "TIME", requires = "changes")]
-        #[arg(value_parser = humantime::parse_duration)]
+        #[arg(value_parser = kore_wire::json::duration::parse)]
         retention: Option<Duration>,
     },
     /// Drop a table, and all its keys for good
@@ -73,7 +73,7 @@ Examples:
         #[command(flatten)]
         value: Value,
         /// Delete the key once it has lived this long, such as `90s` or `24h`
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
         ttl: Option<Duration>,
     },
     /// Delete a key

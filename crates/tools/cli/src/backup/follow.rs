@@ -19,13 +19,13 @@ pub struct Follow {
     #[command(flatten)]
     copying: Copying,
     /// How often to store a restore point, from 100ms to 1m
-    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = kore_wire::json::duration::parse)]
     every: Duration,
     /// How often to take a base. A restore replays the entries since the last
-    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = kore_wire::json::duration::parse)]
     base_every: Duration,
     /// How far back a restore can go. Older points and bases are deleted
-    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = kore_wire::json::duration::parse)]
     keep: Duration,
     /// Serve the backup's lag and other metrics at this address, to anyone
     #[arg(long, value_name = "IP:PORT")]

@@ -18,7 +18,7 @@ pub struct Lifetime {
     first_sent: Option<Timestamp>,
     /// How long that name is remembered, such as `24h`. Give the same in every retry. Without
     /// --first-sent the name is undated: a retry after this time is applied again
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
     #[arg(requires = "request_id", help_heading = "Retries")]
     keep: Option<Duration>,
 }

@@ -22,7 +22,7 @@ const PARTITIONS_AT_ONCE: usize = 8;
 pub struct Order {
     what: What,
     /// Only the IDs that have more than this left of their time to keep
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = kore_wire::json::duration::parse)]
     kept_longer_than: Duration,
     /// You have read the warning
     #[arg(long)]

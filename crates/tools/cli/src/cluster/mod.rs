@@ -49,7 +49,7 @@ pub enum Verb {
     #[command(after_help = "Examples:\n  kore cluster status\n  kore cluster status --wait 5m")]
     Status {
         /// Keep asking until the cluster is healthy, for at most this long
-        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "DURATION", value_parser = kore_wire::json::duration::parse)]
         wait: Option<Duration>,
         /// List every node and problem, even of a cluster of over 64 nodes
         #[arg(long)]

@@ -152,7 +152,7 @@ fn read_ahead(
 
 pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     let ago = |span| Timestamp(0) + UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(span);
-    let time = kore_wire::parse_time(text).or(humantime::parse_duration(text).ok().map(ago));
+    let time = kore_wire::parse_time(text).or(kore_wire::json::duration::parse(text).ok().map(ago));
     time.ok_or("write a time, as 2027-01-31T09:00:00Z, or a span, as 5m")
 }
 
