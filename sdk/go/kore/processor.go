@@ -226,8 +226,13 @@ func (p *processor) attempt(ctx context.Context, records []Record) (failure, err
 		return failure, nil
 	default:
 		batch = NewBatch().Append(p.policy.DeadLetters, deadLetter(&p.consumer.config, records[0], failure))
+		// The stream may have been created again since the join.
+		err = p.consumer.client.keepDeadLetters(ctx, p.policy.DeadLetters)
 	}
-	switch err = p.commit(ctx, p.consumer.owned.commitsFor(records), batch); {
+	if err == nil {
+		err = p.commit(ctx, p.consumer.owned.commitsFor(records), batch)
+	}
+	switch {
 	case err == nil && failure != nil:
 		p.warn("kore: the handler gave up on an event", records[0], failure)
 	case ctx.Err() != nil || isOvertaken(err) || isFatal(err):

@@ -249,11 +249,12 @@ export class Client {
     if (typeof handler !== "function") throw new TypeError("a processor's handler must be a function");
     if (!policy.deadLetters || policy.deadLetters === options.stream)
       throw new TypeError("a processor needs another stream as its deadLetters");
+    const keepDeadLetters = () => this.#keepDeadLetters(policy.deadLetters);
     while (!signal.aborted) {
       try {
-        await this.#keepDeadLetters(policy.deadLetters);
+        await keepDeadLetters();
         await using consumer = await this.join({ ...options, autoCommitMs: undefined });
-        await new Processor(this.#requests, consumer, policy, handler, signal).run();
+        await new Processor(this.#requests, consumer, policy, handler, signal, keepDeadLetters).run();
       } catch (error) {
         if (!isOutage(error)) throw error;
         this.#router.config.onWarning(`a processor could not yet join group ${options.group}`, error);

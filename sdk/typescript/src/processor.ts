@@ -53,6 +53,7 @@ export class Processor {
     private readonly policy: Required<RetryPolicy>,
     private readonly handler: Handler,
     private readonly signal: AbortSignal,
+    private readonly keepDeadLetters: () => Promise<void>,
   ) {}
 
   async run(): Promise<void> {
@@ -145,6 +146,8 @@ export class Processor {
     // A forgotten `return` must not commit offsets without their effects.
     if (!(batch instanceof Batch)) throw new TypeError("a handler must return a Batch, which may be empty");
     try {
+      // The stream may have been created again since the join.
+      if (declared) await this.keepDeadLetters();
       await this.consumer.commitWith(batch, commits);
     } catch (error) {
       if (isOvertaken(error) || isFatal(error)) throw error;

@@ -267,7 +267,7 @@ class AsyncClient:
         if policy.dead_letters == config.stream or config.auto_commit is not None:
             raise ValueError("a processor needs another stream for its dead letters, and no auto_commit")
         async with await self._join_through_outage(config, policy) as consumer:
-            await Processor(consumer, policy, handler).run()
+            await Processor(consumer, policy, handler, self._keep_dead_letters).run()
 
     async def _join_through_outage(self, config: GroupConfig, policy: RetryPolicy) -> AsyncConsumer:
         while True:

@@ -50,7 +50,14 @@ class _Failure:
 
 
 class Processor:
-    def __init__(self, consumer: AsyncConsumer, policy: RetryPolicy, handler: AsyncHandler) -> None:
+    def __init__(
+        self,
+        consumer: AsyncConsumer,
+        policy: RetryPolicy,
+        handler: AsyncHandler,
+        keep_dead_letters: Callable[[str], Awaitable[None]],
+    ) -> None:
+        self._keep_dead_letters = keep_dead_letters
         self._consumer, self._policy, self._handler = consumer, policy, handler
         self._config = consumer._config
         # The last event that failed in each partition.
@@ -125,6 +132,9 @@ class Processor:
                 return error
             declared, batch = error, _dead_letter(self._config, self._policy, records[0], error)
         try:
+            if declared is not None:
+                # The stream may have been created again since the join.
+                await self._keep_dead_letters(self._policy.dead_letters)
             await self._consumer._commit(batch or Batch(), self._consumer._owned.commits_for(records))
         except KoreError as error:
             if _is_overtaken(error) or _is_fatal(error):

@@ -59,7 +59,7 @@ pub struct Attempt {
 /// Why an attempt failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AttemptError {
-    /// The handler returned this.
+    /// The handler returned this, or the stream of dead letters could not be made to keep them.
     Handler(String),
     /// The handler's batch, or its dead letter, is not known to have committed.
     Commit(CommitError),
@@ -301,6 +301,15 @@ impl Processor {
             }
             Ok(batch) => (batch, Tried::Committed),
             Err(EventError::DeadLetter(why)) if events.len() == 1 => {
+                // The stream may have been created again since the join.
+                let client = &self.consumer.config.client;
+                match client.keep_dead_letters(&self.policy.dead_letters).await {
+                    Ok(()) => {}
+                    Err(error) if Verdict::of(&error) == Verdict::Stop => return Err(error),
+                    Err(error) => {
+                        return Ok(Tried::Failed(AttemptError::Handler(error.to_string())));
+                    }
+                }
                 (self.dead_letter(&events[0], attempt.number, why.clone()), Tried::Dead(why))
             }
             Err(EventError::Retry(why) | EventError::DeadLetter(why)) => {

@@ -93,6 +93,22 @@ pub async fn deleted_before_a_rewind(lab: &Relayed<'_>) -> Result<()> {
     .await
 }
 
+/// An operator empties the stream of dead letters by creating it again, with the default retention.
+pub async fn remade_stream_of_letters(lab: &Relayed<'_>) -> Result<()> {
+    let (job, admin) = (lab.job_with("remade").await?, lab.admin);
+    let remaking = async {
+        lab.processors.catch_up(&job).await?;
+        admin.drop_stream(&*job.dead_letters).await?;
+        admin.create_stream(&*job.dead_letters, Some(1), Retention::default()).await?;
+        lab.processors.append(&job, &[(0, "hopeless")]).await?;
+        lab.processors.catch_up(&job).await
+    };
+    lab.processors.run(&job, remaking).await?.context("it crashed")?;
+    let retention = admin.stream(&job.dead_letters.as_str().into()).await?.retention;
+    ensure!(retention == Retention::FOR_EVER, "its dead letters have {retention:?}");
+    lab.processors.check(&job, &["remade"], &[("hopeless", 1)]).await
+}
+
 /// Another client changes the dead letters' retention first, and the answers then come slowly.
 pub async fn race_on_a_long_link(lab: &Relayed<'_>) -> Result<()> {
     let job = ProcessorJob { dead_letters: "contested".into(), ..lab.job_with("racing").await? };

@@ -1,7 +1,5 @@
 package dev.kore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.kore.proto.v1.AlterClusterRequest;
 import dev.kore.proto.v1.StreamInfo;
 import java.time.Duration;
@@ -138,7 +136,7 @@ public final class KoreClient implements AutoCloseable {
   }
 
   public long put(Key key, String value) {
-    return put(key, value.getBytes(UTF_8));
+    return put(key, Bytes.encode(value));
   }
 
   /** Removes one key. It succeeds if the key is absent. */
@@ -364,7 +362,8 @@ public final class KoreClient implements AutoCloseable {
           "a processor needs another stream for its dead letters, and no automatic commits");
     }
     try (GroupConsumer consumer = joinThroughOutage(config, policy)) {
-      new Processor(consumer, config, policy, handler).run();
+      Runnable keep = () -> keepDeadLetters(policy.deadLetters());
+      new Processor(consumer, config, policy, handler, keep).run();
     }
   }
 

@@ -48,15 +48,22 @@ final class Processor {
   private final GroupConfig config;
   private final RetryPolicy policy;
   private final Handler handler;
+  private final Runnable keepDeadLetters;
 
   /** The last event that failed in each partition. */
   private final Map<Integer, Failed> failed = new HashMap<>();
 
-  Processor(GroupConsumer consumer, GroupConfig config, RetryPolicy policy, Handler handler) {
+  Processor(
+      GroupConsumer consumer,
+      GroupConfig config,
+      RetryPolicy policy,
+      Handler handler,
+      Runnable keepDeadLetters) {
     this.consumer = consumer;
     this.config = config;
     this.policy = policy;
     this.handler = handler;
+    this.keepDeadLetters = keepDeadLetters;
   }
 
   void run() throws InterruptedException {
@@ -164,6 +171,10 @@ final class Processor {
           Reason.MALFORMED, "a handler's batch must have no request ID");
     }
     try {
+      if (declared != null) {
+        // The stream may have been created again since the join.
+        keepDeadLetters.run();
+      }
       commit(batch, consumer.owned.commitsFor(records));
     } catch (KoreException e) {
       if (OVERTAKEN.contains(e.reason())) {
