@@ -13,7 +13,7 @@ const (
 	silenceTimeout = 400 * time.Millisecond
 	// overdueAfter is when to check that a node that is not silent still leads.
 	overdueAfter = time.Second
-	// refreshTimeout is when a connection with an unanswered refresh is closed as dead.
+	// A connection that has a refresh in flight, and gives no byte for refreshTimeout, is closed as dead.
 	refreshTimeout = 2 * time.Second
 	// A review that is stallThreshold late shows that this process stalled, and may have unread
 	// responses.
@@ -93,7 +93,7 @@ func (r *router) review() (isBusy bool) {
 		silentSince, hasCalls := n.dialingSince, false
 		if n.pipeline != nil {
 			silentSince, hasCalls = n.pipeline.review(func(a *attempt) Reason { return r.check(n, a, now) })
-			if hasLasted(n.refreshingSince, refreshTimeout) {
+			if hasLasted(n.refreshingSince, refreshTimeout) && hasLasted(n.pipeline.heardAt(), refreshTimeout) {
 				n.pipeline.close()
 			}
 		}

@@ -147,6 +147,12 @@ func (p *pipeline) review(check func(*attempt) Reason) (silentSince time.Duratio
 	return silentSince, len(p.inFlight) > 0
 }
 
+func (p *pipeline) heardAt() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lastHeard
+}
+
 func (p *pipeline) close() {
 	p.socket.Close()
 	p.mu.Lock()

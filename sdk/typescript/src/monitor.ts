@@ -13,7 +13,7 @@ import { backoff, monotonic, SILENCE_TIMEOUT, STALL_THRESHOLD, sleep } from "./w
 const REVIEW_PERIOD = 20;
 /** When to check that a node that is slow, but not silent, still leads. */
 const OVERDUE_AFTER = 1000;
-/** When a connection with an unanswered refresh is closed as dead. */
+/** A connection that has a refresh in flight, and gives no byte for this long, is closed as dead. */
 const REFRESH_TIMEOUT = 2000;
 /** Keeps an idle client from outliving every node that it knows. */
 const IDLE_REFRESH_PERIOD = 30_000;
@@ -62,7 +62,7 @@ export class Monitor {
         }
         this.#reviewCalls(node, pipeline, now);
         isBusy ||= pipeline.inFlight.size > 0;
-        if (hasLasted(REFRESH_TIMEOUT, node.refreshingSince))
+        if (hasLasted(REFRESH_TIMEOUT, Math.max(node.refreshingSince ?? Infinity, pipeline.connection.lastHeard)))
           pipeline.connection.close(new Error("the node did not respond"));
       }
       if (hasLasted(SILENCE_TIMEOUT, silentSince)) router.suspect(node.id);

@@ -341,6 +341,7 @@ impl State {
             LinkReport::HotPartitions(partitions) => Input::HotPartitions(partitions),
             LinkReport::Shares(shares) => Input::Shares(shares),
             LinkReport::Capacity { has_spare } => Input::Capacity { node, has_spare },
+            LinkReport::Heard => Input::Heard(node),
             LinkReport::Broken => Input::Broken(node),
             LinkReport::Unreachable => Input::Unreachable(node),
             LinkReport::LoginRefused(why) => Input::LoginRefused { node, why },

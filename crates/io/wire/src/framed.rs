@@ -73,6 +73,11 @@ pub fn put_hot_partitions(partitions: Vec<PartitionId>, out: &mut Vec<u8>) {
     put_updates(pb::LeaderUpdates { hot_partitions, ..Default::default() }, out);
 }
 
+/// Puts a message that says nothing but that the connection works.
+pub fn put_sign_of_life(out: &mut Vec<u8>) {
+    put_updates(pb::LeaderUpdates::default(), out);
+}
+
 pub fn put_shares(shares: Vec<(RaftGroupId, Share)>, out: &mut Vec<u8>) {
     let (overloaded_groups, shares) =
         shares.into_iter().map(|(group, share)| (group.0, u32::from(share.0))).unzip();

@@ -18,7 +18,7 @@ from ._waiting import SILENCE_TIMEOUT, STALL_THRESHOLD, backoff
 _REVIEW_PERIOD = 0.02
 # When to check that a node that is slow, but not silent, still leads.
 _OVERDUE_AFTER = 1.0
-# When a connection with an unanswered refresh is closed as dead.
+# A connection that has a refresh in flight, and gives no byte for this long, is closed as dead.
 _REFRESH_TIMEOUT = 2.0
 # Keeps an idle client from outliving every node that it knows.
 _IDLE_REFRESH_PERIOD = 30.0
@@ -59,7 +59,8 @@ class Monitor:
                 silent_since = pipeline.silent_since()
                 self._review_calls(node, pipeline, now)
                 is_busy = is_busy or bool(pipeline.in_flight) or pipeline.is_full()
-                if has_lasted(node.refreshing_since, _REFRESH_TIMEOUT):
+                is_silent = has_lasted(pipeline.connection.last_heard, _REFRESH_TIMEOUT)
+                if is_silent and has_lasted(node.refreshing_since, _REFRESH_TIMEOUT):
                     pipeline.connection.close(TimeoutError("the node did not respond"))
             if has_lasted(silent_since, SILENCE_TIMEOUT):
                 router.suspect(node.id)

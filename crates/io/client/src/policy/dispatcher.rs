@@ -128,6 +128,7 @@ impl<W> Dispatcher<W> {
             Input::Shares(shares) => {
                 shares.into_iter().for_each(|(group, share)| self.shares.learn(now, group, share));
             }
+            Input::Heard(node) => self.note_heard(now, node),
             Input::Broken(node) => {
                 self.refreshes.note_break(now, node);
                 self.fail_connection(now, node, INTERRUPTED, effects);
@@ -345,9 +346,7 @@ impl<W> Dispatcher<W> {
         response: Response,
         effects: &mut Vec<Effect<W>>,
     ) {
-        if self.router.note_response(now, node) {
-            self.note_route_change(now);
-        }
+        self.note_heard(now, node);
         if let Response::Unknown(UnknownOutcome::TooOld)
         | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdFromFuture)) = response
         {
@@ -505,7 +504,7 @@ impl<W> Dispatcher<W> {
             self.awake_since = now;
             self.refreshes.extend_timeouts(now);
         }
-        while let Some(node) = self.refreshes.overdue(now) {
+        while let Some(node) = self.refreshes.overdue(now, &self.router) {
             self.disconnect(now, node, effects);
         }
         self.repeats.note_timer(now);
@@ -760,6 +759,12 @@ impl<W> Dispatcher<W> {
         let review_at = wake.max(now + REVIEW_GAP).min(call.pending.deadline);
         self.review_by(review_at);
         self.calls.insert(correlation_id, review_at, call);
+    }
+
+    fn note_heard(&mut self, now: Instant, node: NodeId) {
+        if self.router.note_response(now, node) {
+            self.note_route_change(now);
+        }
     }
 
     fn note_route_change(&mut self, now: Instant) {

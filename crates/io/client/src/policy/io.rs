@@ -55,6 +55,8 @@ pub enum Input<W> {
     Shares(Vec<(RaftGroupId, Share)>),
     /// Whether the node has the capacity for gets that the client confirms.
     Capacity { node: NodeId, has_spare: bool },
+    /// A large call or response is on its way, and has made progress.
+    Heard(NodeId),
     /// The connection failed. What was sent on it may have arrived.
     Broken(NodeId),
     /// The connection was never made, so nothing sent on it arrived.

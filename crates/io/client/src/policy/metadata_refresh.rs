@@ -21,7 +21,7 @@ use rand::Rng;
 use super::backoff::backoff;
 use super::router::Router;
 
-/// A connection on which a refresh gets no response in this time is closed as dead.
+/// A connection that has a refresh in flight, and gives no byte for this long, is closed as dead.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a round, the backoff starts from the beginning again.
 const BACKOFF_RESET_AFTER: Duration = Duration::from_millis(500);
@@ -126,7 +126,11 @@ impl RefreshScheduler {
         self.in_flight.contains_key(&node).then(|| self.asked[&node])
     }
 
-    pub fn overdue(&self, now: Instant) -> Option<NodeId> {
+    /// A refresh may wait behind a large call or response, so it lasts while the node is heard.
+    pub fn overdue(&mut self, now: Instant, router: &Router) -> Option<NodeId> {
+        for (&node, timeout) in &mut self.in_flight {
+            *timeout = (router.last_heard(node) + REFRESH_TIMEOUT).max(*timeout);
+        }
         self.in_flight.iter().find(|&(_, &timeout)| now >= timeout).map(|(&node, _)| node)
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, stream};
@@ -25,8 +26,7 @@ use crate::{Client, Error};
 const QUIET_TIMEOUT: Duration = Duration::from_millis(150);
 /// After this long without a push, the node is suspected too, so the client looks for new leaders.
 const SILENCE_TIMEOUT: Duration = KEEP_ALIVE.saturating_mul(4);
-/// After this long without a push, the connection is closed as dead. The largest push needs 4
-/// Mbit/s to arrive in time.
+/// After this long without a byte, the connection is closed as dead.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often partitions that lack a subscription are given one.
 const ASSIGN_GAP: Duration = Duration::from_millis(10);
@@ -256,7 +256,10 @@ async fn listen(
     id: SubscriptionId,
     events: &EventSender,
 ) -> Option<Infallible> {
-    let next = async |mut pushes: PushReader| Some((pushes.next().await, pushes));
+    let has_read = &AtomicBool::new(false);
+    let next = |mut pushes: PushReader| async move {
+        Some((pushes.next_noting(|| has_read.store(true, Relaxed)).await, pushes))
+    };
     let subscribe = PushReader::open(target, request).map_ok(|pushes| stream::unfold(pushes, next));
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
     let (mut is_replaying, mut had_pushed, mut is_reader_behind) = (false, false, false);
@@ -273,8 +276,13 @@ async fn listen(
             _ => (SILENCE_TIMEOUT, SubscriptionEvent::Silence),
         };
         let mut event;
+        has_read.store(false, Relaxed);
         (event, silence) = match timeout(limit, pushes.next()).await {
             Ok(push) => (SubscriptionEvent::Push(push?.ok()?), Duration::ZERO),
+            Err(_) if has_read.load(Relaxed) => {
+                silence = Duration::ZERO;
+                continue;
+            }
             Err(_) => (if_exceeded, silence + limit),
         };
         if is_reader_behind && let SubscriptionEvent::Push(push) = &mut event {

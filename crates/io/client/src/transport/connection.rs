@@ -18,6 +18,8 @@ use kore_wire::{
     AlterCluster, CallOptions, CallResponse, ClusterDescription, Fetch, GroupCall, GroupList,
     MESSAGE_BYTES_MAX, NodeStatus, Page, pb, status,
 };
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -27,12 +29,17 @@ use tonic::{Code, Status};
 use super::{ClientCredentials, ConnectTarget, connect, maps};
 use crate::Error;
 
+/// It is twice the longest that a coordinator holds a heartbeat.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
 /// A gRPC client whose methods translate their requests and responses.
 #[derive(Clone, Debug)]
 pub struct GrpcClient {
     address: Arc<str>,
     grpc: Grpc,
     bearer: Bearer,
+    /// When the first request since the last response was made.
+    awaited_since: Arc<Mutex<Option<Instant>>>,
 }
 
 /// The generated gRPC client, with a client's TLS and token.
@@ -105,7 +112,17 @@ impl GrpcClient {
             address: address.into(),
             grpc: target.grpc(channel),
             bearer: Bearer(target.credentials.clone()),
+            awaited_since: Arc::default(),
         })
+    }
+
+    pub(super) fn expect_response(&self) {
+        self.awaited_since.lock().get_or_insert_with(Instant::now);
+    }
+
+    /// Whether the network may have dropped this one connection.
+    pub(super) fn is_silent(&self) -> bool {
+        self.awaited_since.lock().is_some_and(|since| since.elapsed() > SILENCE_MAX)
     }
 
     pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, NotAttempted>, Error> {
@@ -221,6 +238,7 @@ impl GrpcClient {
     }
 
     fn received<M>(&self, response: Result<tonic::Response<M>, Status>) -> Result<M, Error> {
+        *self.awaited_since.lock() = None;
         response.map(tonic::Response::into_inner).map_err(|status| {
             status::from_status(&status)
                 .map_or_else(|| unreachable(&self.address, &status), Into::into)
@@ -232,6 +250,7 @@ impl GrpcClient {
     where
         T: TryFrom<M, Error = Invalid>,
     {
+        *self.awaited_since.lock() = None;
         let message = message.map_err(|status| unreachable(&self.address, &status))?;
         message.try_into().map_err(|invalid| unreachable(&self.address, &invalid))
     }

@@ -38,6 +38,7 @@ pub enum LinkReport {
     Capacity {
         has_spare: bool,
     },
+    Heard,
     /// The connection failed. What was sent on it may have arrived.
     Broken,
     /// The connection was never made, so nothing was sent.
@@ -82,15 +83,23 @@ struct LazyGrpc {
 }
 
 impl LazyGrpc {
-    /// Returns the last attempt, or a new one if that has failed.
+    /// Returns the last attempt, or a new one if that has failed or its connection has gone silent. The
+    /// requests on that connection go on, since they may only be slow.
     fn get(&self) -> Grpc {
         let mut attempt = self.attempt.lock();
-        attempt.take_if(|it| matches!(it.peek(), Some(None)));
+        attempt.take_if(|it| match it.peek() {
+            Some(Some(connection)) => connection.is_silent(),
+            failed => failed.is_some(),
+        });
         let open = || {
             let target = self.target.clone();
-            async move { GrpcClient::open(&target).await.ok() }.boxed().shared()
+            async move { GrpcClient::open(&target).await.ok().inspect(GrpcClient::expect_response) }
+                .boxed()
+                .shared()
         };
-        attempt.get_or_insert_with(open).clone()
+        let attempt = attempt.get_or_insert_with(open);
+        attempt.peek().into_iter().flatten().for_each(GrpcClient::expect_response);
+        attempt.clone()
     }
 }
 

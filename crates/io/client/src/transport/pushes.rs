@@ -34,6 +34,11 @@ impl PushReader {
 
     /// Returns the next push. The end of the connection is an error.
     pub async fn next(&mut self) -> io::Result<Push> {
+        self.next_noting(|| ()).await
+    }
+
+    /// Like [`Self::next`], but it calls `on_bytes` after each read.
+    pub(crate) async fn next_noting(&mut self, on_bytes: impl Fn()) -> io::Result<Push> {
         loop {
             if let Some(length) = framed::take(&mut &self.buffer[..])?.map(<[u8]>::len) {
                 return self.take(length);
@@ -57,6 +62,7 @@ impl PushReader {
             if self.socket.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            on_bytes();
         }
     }
 

@@ -56,6 +56,8 @@ impl ResponseReader {
                     let rest = take(&self.unfinished, owner)?;
                     if rest.len() < self.unfinished.len() {
                         self.unfinished = rest.to_vec();
+                    } else {
+                        owner.report(LinkReport::Heard);
                     }
                 }
             }
@@ -84,6 +86,9 @@ fn translate(message: pb::CallResponse) -> Result<LinkReport, kore_model::Invali
     Ok(match message.response {
         Some(pb::call_response::Response::Description(description)) => {
             LinkReport::Described(maps::share((*description).try_into()?))
+        }
+        Some(pb::call_response::Response::LeaderUpdates(updates)) if updates.encoded_len() == 0 => {
+            LinkReport::Heard
         }
         Some(pb::call_response::Response::LeaderUpdates(updates)) if !updates.shares.is_empty() => {
             LinkReport::Shares(framed::shares_in(updates))

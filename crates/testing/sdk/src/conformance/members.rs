@@ -346,7 +346,7 @@ impl<'a> Members<'a> {
         members.map(|[only]| only.member).context("the group has not exactly one member")
     }
 
-    async fn remove_member(&self) -> Result<()> {
+    pub async fn remove_member(&self) -> Result<()> {
         self.remove(self.only_member().await?).await
     }
 

@@ -9,6 +9,7 @@ mod fast_gets;
 mod faults;
 mod late_copy;
 mod late_retries;
+mod links;
 mod members;
 mod moved_nodes;
 mod name_servers;

@@ -8,11 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 const CHUNK_BYTES: usize = 64 << 10;
+const PIECE_BYTES: usize = 4 << 10;
 /// A node may drop a request whose connection has closed, so a late one keeps it open for this long.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -23,6 +25,8 @@ pub struct Relay {
     pub node: Mutex<String>,
     /// How late each answer is.
     pub delay: Mutex<Duration>,
+    /// What each connection carries each way, if that is limited.
+    pub bytes_per_second: Mutex<Option<u32>>,
     traps: Mutex<HashMap<String, watch::Sender<TrapState>>>,
 }
 
@@ -92,6 +96,15 @@ impl Relay {
         })
     }
 
+    async fn pass(&self, bytes: &[u8], to: &mut OwnedWriteHalf) -> std::io::Result<()> {
+        let Some(rate) = *self.bytes_per_second.lock() else { return to.write_all(bytes).await };
+        for piece in bytes.chunks(PIECE_BYTES) {
+            sleep(Duration::from_secs(piece.len() as u64) / rate).await;
+            to.write_all(piece).await?;
+        }
+        Ok(())
+    }
+
     async fn serve(self: Arc<Self>, client: TcpStream) -> Result<()> {
         let address = self.node.lock().clone();
         let node = TcpStream::connect(address).await?;
@@ -107,7 +120,7 @@ impl Relay {
                     }
                     linger = LINGER;
                 }
-                node.write_all(&chunk).await?;
+                self.pass(&chunk, &mut node).await?;
                 chunk.clear();
             }
             sleep(linger).await;
@@ -121,7 +134,7 @@ impl Relay {
                     sleep(delay).await;
                 }
                 // The other direction notices a client that has gone.
-                _ = client.write_all(&chunk).await;
+                _ = self.pass(&chunk, &mut client).await;
                 chunk.clear();
             }
             Ok(())

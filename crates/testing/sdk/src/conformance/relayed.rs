@@ -17,7 +17,7 @@ use serde_json::{from_value, json};
 use super::cases::until;
 use super::processors::{Processors, counter};
 use super::relay::Relay;
-use super::{late_retries, members, random_members, updates, verdicts};
+use super::{late_retries, links, members, random_members, updates, verdicts};
 use crate::driver::{Access, Driver, Library};
 
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -113,12 +113,18 @@ async fn failures(
     ];
     let of_verdicts = vec![
         ("a declared letter has its original", verdicts::declared_letter(it).boxed_local()),
+        ("letters are kept in a new stream", verdicts::remade_stream_of_letters(it).boxed_local()),
         ("a handler's cancelled task is retried", verdicts::cancelled_task(it).boxed_local()),
         ("a retry skips no deleted event", verdicts::deleted_in_a_retry(it).boxed_local()),
         ("a restart skips no deleted event", verdicts::deleted_between_processes(it).boxed_local()),
         ("a rewind skips no deleted event", verdicts::deleted_before_a_rewind(it).boxed_local()),
     ];
+    let of_links = vec![
+        ("a member leaves a silent link", links::silent_member(it).boxed_local()),
+        ("a tail leaves a silent link", links::silent_tail(it).boxed_local()),
+    ];
     let delaying = vec![
+        ("large messages cross a slow link", links::slow(it).boxed_local()),
         ("a processor that loses a race starts", verdicts::race_on_a_long_link(it).boxed_local()),
         ("random steps count each event once", random_members::run(it, seed).boxed_local()),
     ];
@@ -130,7 +136,7 @@ async fn failures(
         }
         failures
     };
-    let fixed = [slow, of_members, others, late, plodding, of_verdicts];
+    let fixed = [slow, of_members, others, late, plodding, of_verdicts, of_links];
     let fixed = join_all(fixed.map(&in_turn)).await.concat();
     // These delay every answer of the node, so each runs alone.
     Ok([fixed, in_turn(delaying).await].concat())

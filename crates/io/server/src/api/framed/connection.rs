@@ -13,7 +13,7 @@ use bytes::{Buf, Bytes};
 use kore_model::Instant;
 use kore_tls::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 use kore_wire::framed::{self, MAGIC};
-use kore_wire::{PipelineRequest, codec};
+use kore_wire::{KEEP_ALIVE, PipelineRequest, codec};
 use mio::event::Event;
 use mio::net::TcpStream;
 
@@ -108,6 +108,7 @@ impl ClientConnection {
                 if !self.partial.is_empty() {
                     self.partial_claim
                         .set_receiving(self.partial.capacity(), self.partial.len())?;
+                    self.show_progress(now)?;
                 }
             }
         }
@@ -172,6 +173,20 @@ impl ClientConnection {
             self.unsent = Bytes::copy_from_slice(rest);
         }
         Ok(new_responses.try_for_each(|pending| self.responses.push(pending))?)
+    }
+
+    /// Tells a client whose call is arriving slowly that its bytes do arrive. Its own writes show only
+    /// that its kernel had room.
+    fn show_progress(&mut self, now: Instant) -> io::Result<()> {
+        if self.phase == ConnectionPhase::Calling
+            && self.unacked_since.is_some_and(|since| now - since >= KEEP_ALIVE)
+        {
+            let mut frame = Vec::new();
+            framed::put_sign_of_life(&mut frame);
+            self.unsent_claim.set(frame.len())?;
+            self.unsent = frame.into();
+        }
+        Ok(())
     }
 
     fn has_backlog(&self) -> bool {

@@ -28,7 +28,7 @@ final class Monitor {
   /** When to check that a node that is not silent still leads. */
   private static final long OVERDUE_AFTER = 1000 * Time.MS;
 
-  /** When a connection with an unanswered refresh is closed as dead. */
+  /** A connection that has a refresh in flight, and gives no byte for this long, is dead. */
   private static final long REFRESH_TIMEOUT = 2000 * Time.MS;
 
   /** Keeps an idle client from outliving every node that it knows. */
@@ -105,7 +105,8 @@ final class Monitor {
         if (node.pipeline != null) {
           silentSince = node.pipeline.review(copy -> check(node, copy, now));
           isBusy |= node.pipeline.hasCalls();
-          if (hasLasted(node.refreshingSince, now, REFRESH_TIMEOUT)) {
+          if (hasLasted(node.refreshingSince, now, REFRESH_TIMEOUT)
+              && hasLasted(node.pipeline.heardAt(), now, REFRESH_TIMEOUT)) {
             node.disconnect();
           }
         }

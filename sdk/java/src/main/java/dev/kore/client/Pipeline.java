@@ -146,6 +146,10 @@ final class Pipeline {
     return silentSince;
   }
 
+  synchronized long heardAt() {
+    return lastHeard;
+  }
+
   synchronized boolean hasCalls() {
     return !inFlight.isEmpty();
   }
