@@ -38,7 +38,7 @@ pub struct Nodes {
     nodes: Vec<Hosts>,
     /// How long the nodes' certificates last
     #[arg(long, value_name = "TIME", default_value = "2years")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = kore_wire::json::duration::parse)]
     valid_for: Duration,
 }
 

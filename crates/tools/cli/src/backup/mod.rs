@@ -107,7 +107,7 @@ struct Copying {
 #[derive(clap::Args)]
 pub struct Outages {
     /// Give up if an outage of the cluster or of the store stops the work for this long
-    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = kore_wire::json::duration::parse)]
     pub stall_timeout: Duration,
 }
 

@@ -93,7 +93,7 @@ pub struct Selection {
     live: bool,
     /// How long the snapshot lasts while no page is read, from 10s to 10m [default: 5m for scan,
     /// 1m for export]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "live")]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse, conflicts_with = "live")]
     lease: Option<Duration>,
     /// Only the rows whose JSON value meets this, such as '/amount >= 100 and /status = "paid"'
     #[arg(long = "where", value_name = "CONDITIONS", value_parser = Predicate::parse_all)]

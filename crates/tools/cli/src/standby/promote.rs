@@ -35,7 +35,7 @@ pub struct Promote {
     #[arg(long, value_enum, value_name = "WHAT", default_value = "refuse")]
     on_damage: IfDamaged,
     /// How long to wait for the old cluster to stop, besides the length of its lease
-    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = kore_wire::json::duration::parse)]
     wait: Duration,
     /// Ignore each `cancel` up to this step. If the store is so slow that this is needed, an error gives the number
     #[arg(long, value_name = "NUMBER")]

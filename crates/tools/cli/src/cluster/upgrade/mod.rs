@@ -42,10 +42,10 @@ pub struct Upgrade {
     #[arg(long)]
     yes: bool,
     /// Switch nothing if requests are expected to pause for longer. A library's call waits for 5 s
-    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = kore_wire::json::duration::parse)]
     max_pause: Duration,
     /// How long to wait for each step
-    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = kore_wire::json::duration::parse)]
     wait: Duration,
     /// The lowest cluster version that will do [default: this program's]
     #[arg(long, value_name = "VERSION")]
