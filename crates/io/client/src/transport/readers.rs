@@ -178,7 +178,11 @@ mod tests {
 
     async fn expect_all_responses_and_then_the_end(count: u64) {
         let (report, mut reports) = mpsc::unbounded_channel();
-        let (_reading, far) = connect(move |it| report.send(it).unwrap()).await;
+        let (_reading, far) = connect(move |it| match it {
+            LinkReport::Heard => {}
+            whole => report.send(whole).unwrap(),
+        })
+        .await;
         tokio::spawn(respond(far, 0..count));
         for due in 0..count {
             let Some(LinkReport::Responded { correlation_id, response: found }) =
