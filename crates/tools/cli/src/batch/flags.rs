@@ -99,8 +99,9 @@ impl Flags {
             batch = batch.put(key(table, bytes), value);
         }
         for [table, bytes, value, ttl] in uses(&self.put_for) {
-            let ttl: humantime::Duration = parse(ttl, "a TTL")?;
-            batch = batch.put_with_ttl(key(table, bytes), value, ttl.into());
+            let ttl = kore_wire::json::duration::parse(&ttl.to_string())
+                .map_err(|why| Failure::usage(format!("`{ttl}` is not a TTL: {why}")))?;
+            batch = batch.put_with_ttl(key(table, bytes), value, ttl);
         }
         for [table, bytes] in uses(&self.delete) {
             batch = batch.delete(key(table, bytes));
