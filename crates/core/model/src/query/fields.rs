@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use smallvec::{SmallVec, smallvec};
 
@@ -146,8 +146,8 @@ impl<'a> Visitor<'a> for Members<'_, 'a> {
     }
 
     fn visit_map<A: MapAccess<'a>>(self, mut members: A) -> Result<(), A::Error> {
-        while let Some(wanted) = members.next_key_seed(NameAmong(&self.step.next))? {
-            match wanted {
+        while let Some(name) = members.next_key()? {
+            match step_named(&self.step.next, name) {
                 Some(step) => step.read(members.next_value()?, self.found),
                 None => _ = members.next_value::<IgnoredAny>()?,
             }
@@ -167,25 +167,10 @@ impl<'a> Visitor<'a> for Members<'_, 'a> {
     }
 }
 
-/// Reads a member's name as the step that has it, and copies nothing.
-struct NameAmong<'r>(&'r [Step]);
-
-impl<'a, 'r> DeserializeSeed<'a> for NameAmong<'r> {
-    type Value = Option<&'r Step>;
-
-    fn deserialize<D: Deserializer<'a>>(self, name: D) -> Result<Self::Value, D::Error> {
-        name.deserialize_str(self)
-    }
-}
-
-impl<'r> Visitor<'_> for NameAmong<'r> {
-    type Value = Option<&'r Step>;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a name")
-    }
-
-    fn visit_str<E>(self, name: &str) -> Result<Self::Value, E> {
-        Ok(self.0.iter().find(|it| it.name == name))
-    }
+/// The step with a member's name. The name stays JSON until here, because the parser refuses to decode half
+/// a surrogate pair, which is valid, and which no path can name.
+fn step_named<'r>(steps: &'r [Step], name: &RawValue) -> Option<&'r Step> {
+    let (json, decoded) = (name.get(), |json| serde_json::from_str::<String>(json).ok());
+    let name = if json.contains('\\') { &decoded(json)? } else { &json[1..json.len() - 1] };
+    steps.iter().find(|it| it.name == name)
 }

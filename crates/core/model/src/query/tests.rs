@@ -159,3 +159,12 @@ fn a_bad_query_gets_an_error_that_names_its_fault() {
         assert!(error.contains(words), "{error}");
     }
 }
+
+#[test]
+fn half_a_surrogate_pair_in_a_name_hides_no_other_member() {
+    let rows = [
+        r#"{"gift \ud83d": 1, "\u0061": {"\ude00": 2, "b": 5}}"#,
+        "{\"\n\": 1, \"a\": {\"b\": 5}}",
+    ];
+    assert_eq!(totals(&["/a/b = 5"], "/a/b", &rows), (1, 1, "5".into(), 0));
+}
