@@ -1,6 +1,6 @@
 //! The definition of a secondary index, the order of its entries, and the range that a look-up reads.
 //!
-//! An entry is the [scalars](scalar) at the index's paths, followed by the row's stored key. Only the
+//! An entry is the [scalars](scalar) at the index's paths, followed by the row's [key](crate::entry_key). Only the
 //! first [`VALUES_BYTES_MAX`] of the scalars are kept, so a range may have entries that do not match.
 //! A look-up therefore judges each row by its whole filter. See `journal/indexes.md`.
 
@@ -179,8 +179,8 @@ impl CompiledIndex {
 
 impl IndexRange {
     /// The [`Scan::cursor`] of a Raft group's part that goes on after this entry.
-    pub fn cursor(values: &[u8], stored_key: &[u8]) -> Bytes {
-        crate::routing::qualify(Some(stored_key), values).expect("it has a routing key")
+    pub fn cursor(values: &[u8], entry_key: &[u8]) -> Bytes {
+        crate::routing::qualify(Some(entry_key), values).expect("it has a routing key")
     }
 
     pub fn contains(&self, entry: &[u8]) -> bool {

@@ -12,6 +12,7 @@ mod compaction;
 mod cut;
 mod delta;
 mod early_dates;
+pub mod entry_key;
 mod event_ages;
 mod event_sizes;
 mod events_change;

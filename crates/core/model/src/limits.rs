@@ -247,8 +247,12 @@ pub fn check_scan(scan: &Scan) -> Result<(), Invalid> {
         return malformed("a scan with a cursor must name its first page's snapshot, or be live");
     }
     // A cursor is a stored key, which is a few bytes longer than the key. That of merged totals has one
-    // for each group that is being read.
-    let keys = if scan.merges_totals() { 2 * TotalsMerge::WIDTH } else { 2 };
+    // for each group that is being read. An index's entry has its values, and each zero of its key twice.
+    let keys = match scan.query.index {
+        _ if scan.merges_totals() => 2 * TotalsMerge::WIDTH,
+        Some(_) => 4,
+        None => 2,
+    };
     at_most("a cursor's size in bytes", scan.cursor.len(), keys * KEY_BYTES).map(drop)
 }
 

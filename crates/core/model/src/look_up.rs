@@ -7,7 +7,7 @@
 //! So the page has exactly those batches, and no writer was paused for it. Otherwise the next attempt has
 //! newer stamps. Only a range that keeps changing needs a snapshot.
 //!
-//! A part's row has its entry's values as its key, and its stored key as its routing key. So a
+//! A part's row has its entry's values as its key, and the [rest](entry_key) as its routing key. So a
 //! [`PageMerge`] puts the rows in the index's order.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     IndexDefinition, Invalid, Layout, NotAttempted, PageMerge, PartitionId, Scan, ScanDetail,
-    ScanPage, ScanView, ScannedRow, SnapshotId, limits, unqualify,
+    ScanPage, ScanView, ScannedRow, SnapshotId, entry_key, limits, unqualify,
 };
 
 /// An attempt takes a round trip, and a snapshot may wait two seconds for its turn.
@@ -76,7 +76,7 @@ impl LookUp {
         if !scan.cursor.is_empty() {
             let why =
                 "that cursor is of an earlier index with this name, so start the look-up again";
-            let rest = scan.cursor.strip_prefix(&definition.to_be_bytes());
+            let rest = scan.cursor.strip_prefix(&cursor_prefix(definition));
             scan.cursor = scan.cursor.slice_ref(rest.ok_or(Invalid::Malformed(why.into()))?);
         }
         let (merge, earlier) = (new_merge(&scan, ScanView::Live, layout), stamps.clone());
@@ -134,16 +134,22 @@ impl LookUp {
     pub fn finish(self) -> ScanPage {
         let mut page = self.merge.finish();
         for ScannedRow { key, routing_key, row, .. } in &mut page.rows {
-            let stored = routing_key.take().unwrap_or_default();
+            let written = routing_key.take().unwrap_or_default();
+            let stored = Bytes::from(entry_key::stored(&written).into_owned());
             let (bytes, route) = unqualify(&stored);
             (*key, *routing_key) = (stored.slice_ref(bytes), route.map(|it| stored.slice_ref(it)));
             if self.scan.detail == ScanDetail::Keys {
                 row.value = Bytes::new();
             }
         }
-        let cursor = [&self.definition.to_be_bytes()[..], &page.cursor].concat().into();
+        let cursor = [&cursor_prefix(self.definition)[..], &page.cursor].concat().into();
         ScanPage { cursor, scan_digest: self.scan.digest(), snapshot: None, ..page }
     }
+}
+
+/// Release 0.3.0 had its entries in another order, and began a cursor with the digest itself.
+fn cursor_prefix(definition: u32) -> [u8; 4] {
+    (!definition).to_be_bytes()
 }
 
 fn new_merge(scan: &Scan, view: ScanView, layout: Layout) -> PageMerge {

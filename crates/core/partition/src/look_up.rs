@@ -14,8 +14,8 @@ use bytes::Bytes;
 use kore_model::query::CompiledQuery;
 use kore_model::{
     CompiledIndex, IndexDefinition, IndexDefinitions, IndexRange, IndexSize, IndexStamp, Instant,
-    Membership, Name, Row, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, TableId, limits,
-    unqualify,
+    Membership, Name, Row, Scan, ScanDetail, ScanPage, ScanView, ScannedRow, TableId, entry_key,
+    limits, unqualify,
 };
 
 use crate::intent::IntentState;
@@ -126,7 +126,7 @@ impl RaftGroupState {
         let mut entry = Vec::new();
         let mut is_in_range = |key: &[u8], value: &[u8]| {
             index.write_values(value, &mut entry) == Membership::Indexed && {
-                entry.extend_from_slice(key);
+                entry_key::write(key, &mut entry);
                 range.contains(&entry) && is_selected(scan, key)
             }
         };
@@ -178,7 +178,8 @@ fn read_part(
             page.is_done = false;
             break;
         }
-        let position @ (entry_values, key) = bytes.split_at(entry.split.into());
+        let position @ (entry_values, written) = bytes.split_at(entry.split.into());
+        let key = &*entry_key::stored(written);
         last = Some(position);
         if !is_selected(scan, key) {
             steps += 1;
@@ -204,7 +205,7 @@ fn read_part(
         }
         let fields = query.project(row.value);
         let row = entry_row(
-            entry_values,
+            position,
             RowRef { value: fields.as_deref().unwrap_or(row.value), ..row },
             scan,
         );
@@ -217,12 +218,12 @@ fn read_part(
 }
 
 /// The row as a part gives it. See [`kore_model::LookUp`].
-fn entry_row(values: &[u8], row: RowRef, scan: &Scan) -> ScannedRow {
+fn entry_row((values, key): (&[u8], &[u8]), row: RowRef, scan: &Scan) -> ScannedRow {
     let has_value = scan.detail == ScanDetail::Rows || row.value.len() <= SMALL_VALUE_BYTES;
     let value = if has_value { Bytes::copy_from_slice(row.value) } else { Bytes::new() };
     ScannedRow {
         key: Bytes::copy_from_slice(values),
-        routing_key: Some(Bytes::copy_from_slice(row.key)),
+        routing_key: Some(Bytes::copy_from_slice(key)),
         row: Row { value, version: row.version, expires: row.expires },
         value_bytes: row.value.len() as u32,
     }

@@ -11,7 +11,7 @@ use std::mem::take;
 use std::ops::Bound;
 use std::time::Duration;
 
-use kore_model::{CompiledIndex, IndexDefinition, IndexSize, Instant, Membership, Name};
+use kore_model::{CompiledIndex, IndexDefinition, IndexSize, Instant, Membership, Name, entry_key};
 
 use super::old_rows::Mark;
 use super::page::SLOTS_MAX;
@@ -30,14 +30,14 @@ const FORGET_STEPS: usize = 256;
 /// Parsing this much of a value counts as one step.
 const BYTES_PER_STEP: usize = 256;
 
-/// Each key is a row's indexed values followed by its stored key.
+/// Each key is a row's indexed values followed by its [`entry_key`].
 pub(crate) type Entries = BTreeMap<Box<[u8]>, Entry>;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Entry {
     /// The number of the last change to its row, or 0 if there has been none since the index was whole.
     pub change: u64,
-    /// Where the stored key begins.
+    /// Where the values end.
     pub split: u16,
     pub is_tombstone: bool,
 }
@@ -166,7 +166,7 @@ impl SecondaryIndex {
             let membership = self.compiled.write_values(row.value, &mut self.leaving);
             *self.size.count_of(membership) -= 1;
             if membership == Membership::Indexed {
-                self.leaving.extend_from_slice(row.key);
+                entry_key::write(row.key, &mut self.leaving);
             }
         }
     }
@@ -179,7 +179,7 @@ impl SecondaryIndex {
             *self.size.count_of(membership) += 1;
             if membership == Membership::Indexed {
                 let split = bytes.len() as u16;
-                bytes.extend_from_slice(row.key);
+                entry_key::write(row.key, &mut bytes);
                 let entry = Entry { change: self.next_change(), split, is_tombstone: false };
                 if self.leaving == bytes {
                     *self.entries.get_mut(&bytes[..]).expect(HAS_ENTRY) = entry;

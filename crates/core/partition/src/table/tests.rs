@@ -178,7 +178,7 @@ proptest! {
             finished.build_indexes(usize::MAX);
             let (index, all) = (&finished.secondary_indexes()[0], rows(&table));
             let entries = index.range((std::ops::Bound::Unbounded, std::ops::Bound::Unbounded));
-            let indexed = entries.filter(|it| !it.1.is_tombstone).map(|(bytes, it)| &bytes[it.split.into()..]);
+            let indexed = entries.filter(|it| !it.1.is_tombstone).map(|(bytes, it)| kore_model::entry_key::stored(&bytes[it.split.into()..]));
             let mut wanted = Vec::from_iter(all.iter().filter(|it| it.1.value[2] == b'n'));
             wanted.sort_by_key(|it| it.1.value[5]);
             prop_assert!(indexed.eq(wanted.iter().map(|it| &it.0[..])));

@@ -58,8 +58,8 @@ struct OrderWrite {
     does_expire: bool,
 }
 
-/// Where a row is in an index: its fields, whether it has a routing key, and its key's number.
-pub type Place = (u8, u8, bool, usize);
+/// Where a row is in an index: its fields, and its key's number.
+pub type Place = (u8, u8, usize);
 
 /// What a look-up asks for.
 #[derive(Clone, Debug)]
@@ -127,7 +127,7 @@ impl Question {
             && self.times.contains(&time)
             && (is_routed(key) || !self.is_routed);
         let merchant = if self.index_of_paid.is_some() { 0 } else { merchant };
-        is_wanted.then_some((merchant, time, is_routed(key), key))
+        is_wanted.then_some((merchant, time, key))
     }
 
     fn precedes(&self, a: Place, b: Place) -> bool {

@@ -218,3 +218,20 @@ async fn an_index_outlives_a_failover_a_restart_a_restore_and_a_promotion() -> R
     await_counts(&client, "later", [3100, 0, 0]).await;
     Ok(())
 }
+
+#[tokio::test]
+async fn rows_with_equal_fields_come_in_the_order_of_their_keys_whatever_routes_them() {
+    let kore = Kore::start(1).await;
+    create_index(&kore.client).await;
+    for number in 1..=9 {
+        let routed = key(number).routed_by(format!("customer-{}", number * 7 % 10));
+        let key = if number == 5 { key(number) } else { routed };
+        kore.client.put(key, order(0)).await.unwrap();
+    }
+    for limit in [0, 2] {
+        let scan = Scan { limit, ..of_merchant(0) };
+        assert_eq!(numbers(&kore.client, scan.clone()).await, Vec::from_iter(1..=9));
+        let reversed = numbers(&kore.client, Scan { is_reversed: true, ..scan }).await;
+        assert_eq!(reversed, Vec::from_iter((1..=9).rev()));
+    }
+}
