@@ -104,7 +104,8 @@ pub fn start(
             loops.run(WorkerTask::start(driver, out, peers.node.inbox(id), &peers, api), pin)
         })?;
     }
-    replay.broadcast(wal.replay().map(|chunk| chunk.unwrap_or_else(|error| halt(error))));
+    replay
+        .broadcast(wal.replay().patiently().map(|chunk| chunk.unwrap_or_else(|error| halt(error))));
     // The workers keep what they salvage in memory, until their replicas have caught up.
     let mut room = options.memory_limit / SALVAGE_SHARE;
     let salvaged = wal.salvage().map(|chunk| chunk.unwrap_or_else(|error| halt(error)));

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 use std::vec;
 
 use bytes::Bytes;
@@ -13,6 +14,10 @@ use super::segment;
 use super::segment_pool::SegmentPool;
 use crate::{Error, File, Result};
 
+/// With the pause growing by this much at each, the retries take about ten seconds.
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
+const RETRIES: u32 = 64;
+
 /// Reads parts of the log by position. It holds no file open between calls.
 #[derive(Clone, Debug)]
 pub struct WalReader(pub(super) Arc<SegmentPool>);
@@ -23,6 +28,9 @@ pub struct WalReplay {
     scan: FlushScanner,
     end: BlockAddress,
     flush: vec::IntoIter<LocatedChunk>,
+    /// How often a flush is read again, and how often the next one has failed.
+    retries: u32,
+    failures: u32,
 }
 
 impl WalReader {
@@ -83,7 +91,13 @@ fn corrupt(address: BlockAddress) -> Error {
 
 impl WalReplay {
     pub(super) fn new(scan: FlushScanner, end: BlockAddress) -> Self {
-        Self { scan, end, flush: Vec::new().into_iter() }
+        Self { scan, end, flush: Vec::new().into_iter(), retries: 0, failures: 0 }
+    }
+
+    /// Reads a flush that fails again and again, for some seconds. That suits a starting node: recovery
+    /// has just verified the flush, so the device is likelier to be faltering than the log to be damaged.
+    pub fn patiently(self) -> Self {
+        Self { retries: RETRIES, ..self }
     }
 }
 
@@ -94,7 +108,12 @@ impl Iterator for WalReplay {
         while self.flush.len() == 0 && self.scan.cursor.next < self.end {
             let start = self.scan.cursor.next;
             match self.scan.next_flush().and_then(|flush| flush.ok_or_else(|| corrupt(start))) {
-                Ok(flush) => self.flush = flush.into_iter(),
+                Ok(flush) => (self.flush, self.failures) = (flush.into_iter(), 0),
+                Err(error) if error.is_damage() && self.failures < self.retries => {
+                    self.failures += 1;
+                    self.scan.forget_what_was_read();
+                    std::thread::sleep(RETRY_PAUSE * self.failures);
+                }
                 Err(error) => {
                     self.end = start;
                     return Some(Err(error));

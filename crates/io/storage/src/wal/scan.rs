@@ -48,6 +48,10 @@ impl FlushScanner {
         Self { disk, cursor, blocks: None, reads_ahead: true }
     }
 
+    pub fn forget_what_was_read(&mut self) {
+        self.blocks = None;
+    }
+
     /// Reads the flush at the cursor and moves past it, or returns `None` if no complete flush is
     /// there. The cursor does not move after `None` or an error. [`Error::Unreadable`] is returned
     /// only for a block that this flush needs.

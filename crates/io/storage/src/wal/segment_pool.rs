@@ -225,7 +225,8 @@ impl SegmentPool {
                 let file = self.disk.create(DRAFT)?;
                 file.resize(self.segment_bytes)?;
                 self.name(number, DRAFT, &*file)?;
-                self.open(number)?
+                // Reads may still be failing, and the log needs only writes.
+                self.reopen(WalSegmentHeader { number, size: self.segment_bytes })?
             }
             opened => opened?,
         };

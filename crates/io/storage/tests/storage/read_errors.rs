@@ -6,9 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_model::RaftGroupId;
 use kore_storage::BadSector::{Permanent, Remapped};
-use kore_storage::{Checkpoints, Disk, Error, MemoryDisk, Result, WalHealth, epochs, identity};
+use kore_storage::{
+    Checkpoints, Disk, Error, MemoryDisk, Result, Wal, WalHealth, epochs, identity,
+};
 
-use crate::log::{HEADER_BYTES, filled, flush, noise, open, replay, segment};
+use crate::interleaved::InterleavedDisk;
+use crate::log::{HEADER_BYTES, TINY, filled, flush, noise, open, replay, segment};
 
 /// The first byte of every sector of every file.
 fn sectors(disk: &MemoryDisk) -> Vec<(String, u64)> {
@@ -112,4 +115,36 @@ fn an_unreadable_segment_of_the_log_is_itself_set_aside() {
     open(&disk).unwrap();
     let aside = disk.open(&format!("{}.damaged-0", segment(0))).unwrap();
     assert!(matches!(aside.read(HEADER_BYTES, 1), Err(Error::Unreadable { .. })));
+}
+
+#[test]
+fn the_log_takes_its_next_segments_while_no_header_can_be_read() {
+    let disk = InterleavedDisk::default();
+    let (mut wal, mut kept) = (Wal::open(Arc::new(disk.clone()), TINY).unwrap(), Vec::new());
+    for _ in 0..100 {
+        let inner = disk.inner.clone();
+        disk.before_open(".wal", move |path| {
+            inner.break_sector(path, 0, Permanent);
+            Ok(())
+        });
+    }
+    for seed in 0..16 {
+        if seed > 8 {
+            wal.preallocator().preallocate().unwrap();
+        }
+        flush(&mut wal, &[noise(seed, 600)], &mut kept).unwrap();
+    }
+    let spans = kept.iter().map(|(position, chunk)| (*position, chunk.len() as u32));
+    assert!(wal.reader().read(spans).unwrap().iter().eq(kept.iter().map(|it| &it.1)));
+}
+
+#[test]
+fn a_start_replays_the_whole_log_though_some_reads_fail() {
+    let (disk, mut kept) = (InterleavedDisk::default(), Vec::new());
+    let mut wal = Wal::open(Arc::new(disk.clone()), TINY).unwrap();
+    (0..10).for_each(|seed| flush(&mut wal, &[noise(seed, 600)], &mut kept).unwrap());
+    for _ in 0..3 {
+        disk.before_open("1.wal", |path| Err(Error::Unreadable { path: path.into(), at: 0 }));
+    }
+    assert_eq!(wal.replay().patiently().collect::<Result<Vec<_>>>().unwrap(), kept);
 }
