@@ -105,6 +105,9 @@ impl PartitionLog {
             self.unsynced_backfill.load(SeqCst),
             segment_list.drop_replaced(self.start_offset(), &self.held()),
         );
+        // Recovery cannot find what follows damage without the index, which only a second sync saves.
+        let damaged = segment_list.quarantined().iter().filter(|it| !it.is_closed());
+        let unsynced = Vec::from_iter(unsynced.into_iter().chain(damaged.cloned()));
         drop((segment_list, write_lock));
         for segment in unsynced {
             // A full disk is ignored, because recovery can rebuild the index of an open segment.

@@ -204,13 +204,13 @@ impl SegmentList {
         self.quarantined.push(segment.into());
     }
 
-    /// Marks every open segment as synced. Returns the earlier state of those that changed, which
-    /// the caller must now sync.
+    /// Marks every open segment as synced, also a damaged one, whose sound events may have no other copy.
+    /// Returns the earlier state of those that changed, which the caller must now sync.
     pub fn mark_synced(&mut self) -> Vec<Arc<EventSegment>> {
         let mark = |segment: &mut Arc<EventSegment>| {
             segment.as_synced().map(|synced| std::mem::replace(segment, synced.into()))
         };
-        self.intact.iter_mut().filter_map(mark).collect()
+        self.intact.iter_mut().chain(&mut self.quarantined).filter_map(mark).collect()
     }
 
     /// Quarantines the segment and returns true, unless it has been renamed or deleted since the

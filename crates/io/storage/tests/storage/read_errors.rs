@@ -4,12 +4,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_model::RaftGroupId;
+use kore_model::{Event, Offset, RaftGroupId, Timestamp};
 use kore_storage::BadSector::{Permanent, Remapped};
 use kore_storage::{
-    Checkpoints, Disk, Error, MemoryDisk, Result, Wal, WalHealth, epochs, identity,
+    Checkpoints, Disk, Error, EventStore, EventStoreConfig, MemoryDisk, Result, Wal, WalHealth,
+    epochs, identity,
 };
 
+use crate::events::{FIRST, STREAM};
 use crate::interleaved::InterleavedDisk;
 use crate::log::{HEADER_BYTES, TINY, filled, flush, noise, open, replay, segment};
 
@@ -147,4 +149,33 @@ fn a_start_replays_the_whole_log_though_some_reads_fail() {
         disk.before_open("1.wal", |path| Err(Error::Unreadable { path: path.into(), at: 0 }));
     }
     assert_eq!(wal.replay().patiently().collect::<Result<Vec<_>>>().unwrap(), kept);
+}
+
+#[test]
+fn a_sync_saves_the_sound_events_of_a_damaged_segment() {
+    let config = EventStoreConfig { extent_bytes: 512, compresses: false, ..Default::default() };
+    let open = |disk: &MemoryDisk| EventStore::open(Arc::new(disk.clone()), config).unwrap();
+    let is_read = |store: &EventStore, at| {
+        store.read(STREAM, FIRST, Offset(at), 1).unwrap().is_ok_and(|it| it.next > Offset(at))
+    };
+    for seed in 0..8 {
+        let disk = MemoryDisk::new();
+        let store = open(&disk);
+        for at in 0..20 {
+            let event = Event::new("k", noise(at, 1000));
+            store.append(STREAM, FIRST, Offset(at), Timestamp(at), &[event]).unwrap();
+        }
+        store.write_stream(STREAM).unwrap();
+        let (path, size) = disk.files().into_iter().find(|it| it.0.ends_with("open")).unwrap();
+        let bytes = disk.open(&path).unwrap().read(0, size as usize).unwrap();
+        let value = bytes.windows(1000).position(|it| *it == noise(3, 1000)).unwrap();
+        disk.flip_bit(&path, 8 * value as u64);
+        store.scrub(usize::MAX).for_each(|step| _ = step.unwrap());
+        assert_eq!(store.take_damage().len(), 1);
+
+        store.sync(STREAM, FIRST).unwrap();
+        disk.crash(seed);
+        let store = open(&disk);
+        assert_eq!(Vec::from_iter((0..20).filter(|&at| !is_read(&store, at))), [3]);
+    }
 }
