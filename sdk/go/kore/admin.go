@@ -14,7 +14,7 @@ const defaultRetention = 7 * 24 * time.Hour
 type StreamConfig struct {
 	// Partitions is by default the cluster's number.
 	Partitions uint32
-	// Retention is how long events are kept. The default is 7 days.
+	// Retention is how long events are kept. The default is 7 days. A negative one is refused.
 	Retention time.Duration
 	// RetentionBytes, if set, limits the size of each partition.
 	RetentionBytes uint64

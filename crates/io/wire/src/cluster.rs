@@ -302,6 +302,20 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
     }
 }
 
+/// A number that a caller has left out arrives as 0, so no 0 may delete anything.
+fn asked_retention(asked: pb::Retention) -> Result<kore_model::Retention, Invalid> {
+    let mut retention = kore_model::Retention::from(asked);
+    if retention.age.is_zero() || retention.bytes == Some(0) {
+        let why = "a retention needs an age, and neither that nor its size may be 0, which would \
+                   delete every event; to keep nothing, give an age of 1 ms";
+        return Err(Invalid::Malformed(why.into()));
+    }
+    if let Some(it) = retention.compaction.as_mut().filter(|it| it.tombstone_age.is_zero()) {
+        it.tombstone_age = kore_model::Compaction::default().tombstone_age;
+    }
+    Ok(retention)
+}
+
 impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
     type Error = Invalid;
 
@@ -329,10 +343,11 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
             Kind::CreateTableWithChanges(create) => MetadataChange::CreateTableWithChanges {
                 table: create.table.into(),
                 stream: create.stream.into(),
-                retention: create.retention.map(Into::into).unwrap_or_default(),
+                retention: create.retention.map(asked_retention).transpose()?.unwrap_or_default(),
             },
             Kind::CreateOrderedTable(create) => {
-                let retention = create.retention.map(Into::into).unwrap_or_default();
+                let retention =
+                    create.retention.map(asked_retention).transpose()?.unwrap_or_default();
                 let changes = create.stream.map(|stream| (stream.into(), retention));
                 MetadataChange::CreateOrderedTable { table: create.table.into(), changes }
             }
@@ -346,7 +361,7 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
             Kind::DropTable(name) => MetadataChange::DropTable { name: name.into() },
             Kind::CreateStream(CreateStream { name, partitions, retention, configs }) => {
                 let (name, retention) =
-                    (name.into(), retention.map(Into::into).unwrap_or_default());
+                    (name.into(), retention.map(asked_retention).transpose()?.unwrap_or_default());
                 match configs.map(Into::into) {
                     Some(configs) => {
                         MetadataChange::CreateTopic { name, partitions, retention, configs }
@@ -357,7 +372,7 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
             Kind::AlterStream(alter) => {
                 let change = StreamChange {
                     partitions: alter.partitions,
-                    retention: alter.retention.map(Into::into),
+                    retention: alter.retention.map(asked_retention).transpose()?,
                     configs: alter.configs.map(Into::into),
                     if_revision: alter.if_revision,
                 };

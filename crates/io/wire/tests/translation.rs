@@ -215,7 +215,7 @@ fn responses() -> Vec<CallResponse> {
 }
 
 fn proposals() -> impl Iterator<Item = MetadataProposal> {
-    let retention = Retention { age: Duration::from_secs(1), bytes: Some(0), compaction: None };
+    let retention = Retention { age: Duration::from_secs(1), bytes: Some(1), compaction: None };
     let changes = [
         MetadataChange::Join { disk: DiskId(9), address: "a:1".into(), rack: "r".into() },
         MetadataChange::SetNodeState { node: NodeId(2), state: NodeState::Draining },

@@ -210,6 +210,8 @@ pub fn items(list: &str) -> impl Iterator<Item = &str> {
 /// The retention that checked settings ask for. As in Kafka, the limits on age and size apply only
 /// if the policy includes `delete`.
 pub fn retention(configs: &TopicConfigs) -> Retention {
+    // In Kafka a 0 plainly asks to keep nothing. The native protocol takes it for a slip.
+    const LEAST_AGE: Duration = Duration::from_millis(1);
     let value = |name| {
         let default = || Setting::named(name).map_or("", |setting| setting.default);
         configs.get(name).map_or_else(default, Name::as_str)
@@ -219,15 +221,15 @@ pub fn retention(configs: &TopicConfigs) -> Retention {
     };
     let has_policy = |policy| items(value(CLEANUP_POLICY)).any(|it| it == policy);
     let compaction = has_policy("compact").then(|| Compaction {
-        tombstone_age: time(DELETE_RETENTION_MS),
+        tombstone_age: time(DELETE_RETENTION_MS).max(LEAST_AGE),
         min_lag: time(MIN_COMPACTION_LAG_MS),
         // Kafka compacts only closed segments, so its users set `segment.ms` to hasten compaction.
         max_lag: time(MAX_COMPACTION_LAG_MS).min(time(SEGMENT_MS)),
     });
     if has_policy("delete") {
         Retention {
-            age: time(RETENTION_MS),
-            bytes: value(RETENTION_BYTES).parse().ok(),
+            age: time(RETENTION_MS).max(LEAST_AGE),
+            bytes: value(RETENTION_BYTES).parse().ok().map(|it: u64| it.max(1)),
             compaction,
         }
     } else {

@@ -48,8 +48,9 @@ impl RetentionFlags {
     pub fn over(&self, old: Retention) -> Retention {
         let compaction = |is_on: bool| is_on.then(|| old.compaction.unwrap_or_default());
         Retention {
-            age: self.retention.unwrap_or(old.age),
-            bytes: self.retention_bytes.map_or(old.bytes, |limit| limit.0),
+            // An earlier release may have stored a 0, which is now refused.
+            age: self.retention.unwrap_or(old.age.max(Duration::from_millis(1))),
+            bytes: self.retention_bytes.map_or(old.bytes.map(|it| it.max(1)), |limit| limit.0),
             compaction: self.compact.map_or(old.compaction, compaction),
         }
     }

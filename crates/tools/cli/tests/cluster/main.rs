@@ -85,6 +85,7 @@ mod restarts;
 mod restored_sizes;
 mod scans;
 mod security;
+mod slips;
 mod stale_replicas;
 mod stalled_groups;
 mod standby;
