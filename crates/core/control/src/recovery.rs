@@ -89,6 +89,8 @@ pub enum RecoveryBlocked {
     UnknownNode(NodeId),
     #[display("node {_0} answers, so it is not lost")]
     StillAnswers(NodeId),
+    #[display("node {by} still hears node {node}, so it is not lost")]
+    StillHeard { node: NodeId, by: NodeId },
     #[display("node {node} does not answer, and may have the best copy of {group}")]
     Silent { node: NodeId, group: GroupId },
     #[display("node {node} does not answer, and would be given the only replica of {group}")]

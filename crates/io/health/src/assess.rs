@@ -45,6 +45,7 @@ impl ClusterHealth {
 /// Assesses the whole cluster. `answers` has one entry for each member that is not retired.
 pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> ClusterHealth {
     let (mut findings, mut statuses) = (Findings::new(map), BTreeMap::new());
+    let mut heard = BTreeSet::new();
     for (node, answer) in answers {
         let why = match answer {
             Ok(status) if status.node == *node => {
@@ -53,7 +54,16 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
                 continue;
             }
             Ok(status) => format!("node {} answers at its address", status.node),
-            Err(why) => why.clone(),
+            Err(why) => {
+                match hearer(map, answers.iter().flat_map(|it| it.1.as_ref().ok().copied()), *node)
+                {
+                    Some(peer) => {
+                        heard.insert(*node);
+                        format!("{why}. But it runs, since node {peer} hears it")
+                    }
+                    None => why.clone(),
+                }
+            }
         };
         findings.add([ProblemCause::Unreachable {
             node: *node,
@@ -61,7 +71,7 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
             fate: ReplacementStatus::of(*node, map, now),
         }]);
     }
-    let index = StatusIndex::new(map, statuses);
+    let index = StatusIndex { heard, ..StatusIndex::new(map, statuses) };
     findings.add(index.broken_links());
     findings.add(index.tier_awaits_nodes());
     match map.nodes_awaiting_a_rack() {
@@ -80,6 +90,21 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Clu
         findings.add_for(map, group, causes.chain(draining));
     }
     ClusterHealth { problems: findings.into_problems(), leaders: index.leaders }
+}
+
+/// One of these nodes that has lately had a heartbeat from `node`.
+pub fn hearer<'a>(
+    map: &ClusterMap,
+    statuses: impl IntoIterator<Item = &'a NodeStatus>,
+    node: NodeId,
+) -> Option<NodeId> {
+    // A peer misses only its neighbours, and an older map than this one may not have the node.
+    let hears = |it: &&NodeStatus| {
+        it.synced_map_version >= map.version
+            && !it.silent_peers.contains(&node)
+            && (!map.is_large() || map.neighbours(it.node).contains(&node))
+    };
+    statuses.into_iter().find(hears).map(|it| it.node)
 }
 
 /// The problems that one node can see without asking any other.
@@ -335,6 +360,8 @@ struct StatusIndex<'a> {
     statuses: BTreeMap<NodeId, &'a NodeStatus>,
     replicas: BTreeMap<(GroupId, NodeId), &'a ReplicaStatus>,
     leaders: BTreeMap<GroupId, NodeId>,
+    /// The members that gave no answer, though a peer hears them.
+    heard: BTreeSet<NodeId>,
     /// Whether the cluster is meant to survive the loss of a node: it was set up with enough replicas,
     /// and has the nodes for them, or had them until a recovery.
     is_redundant: bool,
@@ -351,7 +378,8 @@ impl<'a> StatusIndex<'a> {
         let unreplaced = BTreeSet::from_iter(unreplaced.filter(|it| map.node_at(it).is_none()));
         let is_redundant = map.settings.replicas as usize >= VOTERS_MIN
             && map.nodes().count() + unreplaced.len() >= VOTERS_MIN;
-        Self { map, leaders: leaders(statuses.values().copied()), statuses, replicas, is_redundant }
+        let (leaders, heard) = (leaders(statuses.values().copied()), BTreeSet::new());
+        Self { map, leaders, heard, statuses, replicas, is_redundant }
     }
 
     /// The links between running nodes that carry no heartbeats. Even two followers need their
@@ -417,7 +445,7 @@ impl<'a> StatusIndex<'a> {
             let (takes_part, cause) = match (self.statuses.get(&node), replica(&node)) {
                 // A member that gave no answer has a problem of its own.
                 (None, _) => (
-                    false,
+                    self.heard.contains(&node),
                     (!is_member || !placement.is_held_by(node))
                         .then_some(ProblemCause::UnderReplicated),
                 ),
@@ -459,6 +487,7 @@ impl<'a> StatusIndex<'a> {
                 causes.extend(self.lost_drops(leader));
             }
             _ if voters.iter().any(is_starting) => {}
+            None if self.may_be_led_unseen(group, voters) => {}
             // That node's own cause says why its leaders do not serve.
             Some(_) if self.statuses[&self.leaders[&group]].clocks.state.is_in_doubt() => {}
             _ => causes.push(ProblemCause::NoLeader),
@@ -473,6 +502,16 @@ impl<'a> StatusIndex<'a> {
             causes.extend(needed_rack(self.map, voters));
         }
         causes
+    }
+
+    /// Whether a node that runs, and gave no answer, may lead the group for all that the others say.
+    fn may_be_led_unseen(&self, group: GroupId, voters: &[NodeId]) -> bool {
+        let mut seen =
+            voters.iter().filter_map(|&node| self.replicas.get(&(group, node))).peekable();
+        let follows_one =
+            |it: &&ReplicaStatus| it.leader.is_some_and(|it| self.heard.contains(&it));
+        (seen.peek().is_none() && voters.iter().any(|it| self.heard.contains(it)))
+            || seen.any(follows_one)
     }
 
     /// An old map still names what was rightly dropped, and perhaps made again. The advice would then

@@ -16,7 +16,7 @@ mod replacement;
 mod tracker;
 
 pub use assess::{
-    ClusterHealth, StatusAnswer, assess, is_lone_voter_in_doubt, leaders, own_problems,
+    ClusterHealth, StatusAnswer, assess, hearer, is_lone_voter_in_doubt, leaders, own_problems,
     reason_to_wait,
 };
 pub use clocks::ClockOffset;

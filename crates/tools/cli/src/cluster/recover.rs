@@ -3,13 +3,13 @@
 //! It shows a plan, asks, and then plans again after every step until nothing is left to do. It
 //! never rebuilds a group that was not in the plan that it showed. See `journal/lost-majority.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use kore_client::{Client, ClusterStatus, Error};
-use kore_control::{GroupId, RecoveryBlocked, RecoveryPlan, RecoveryStep};
-use kore_model::{NodeId, NotAttempted, RaftGroupId, UnsettledBatch, UnsettledPart};
+use kore_control::{GroupId, RecoveryBlocked, RecoveryPlan, RecoveryStep, SurvivorReports};
+use kore_model::{NodeId, RaftGroupId, UnsettledBatch, UnsettledPart};
 use tokio::time::sleep;
 
 use super::members::find;
@@ -27,6 +27,7 @@ Waiting, because the nodes do not know the time. Leave this running, so that it 
 Check the clocks, and run `kore cluster accept-clocks` in another terminal.";
 
 const POLL: Duration = Duration::from_millis(500);
+const SILENCE_DELAY: Duration = Duration::from_secs(4);
 /// A group that was not in the plan may only be between two leaders while its replicas catch up. It
 /// is reported once it has had no majority for this long.
 const UNPLANNED_GRACE: Duration = Duration::from_secs(30);
@@ -63,7 +64,13 @@ struct Recovery<'a> {
 
 impl Recover {
     pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
-        let status = super::status(client).await?;
+        let mut status = super::status(client).await?;
+        // Peers take a moment to miss a node that has only just stopped.
+        let missed_by = Instant::now() + SILENCE_DELAY;
+        while heard_nodes(&status).next().is_some() && Instant::now() < missed_by {
+            sleep(POLL).await;
+            status = client.status().await;
+        }
         let named = self.lost.iter().map(|name| find_lost(&status, name));
         let mut lost = named.collect::<Result<BTreeSet<_>, _>>()?;
         if lost.is_empty() && !self.yes {
@@ -74,6 +81,9 @@ impl Recover {
                 .advise("Nothing was changed.")
                 .advise("Start every node that can be started, and name the others as lost.")
         })?;
+        if plan.next_step().is_none() {
+            check_that_nothing_is_hidden(&status, &lost)?;
+        }
         output.print(&PlanReport::new(&plan, &status))?;
         if plan.next_step().is_none() || self.dry_run {
             return Ok(());
@@ -188,14 +198,53 @@ impl Recovery<'_> {
     }
 }
 
-/// The nodes that do not answer a second, longer call either. One that has restarted takes longer to
-/// refuse a user than the status waits, and it may have the only copy of some writes.
+/// An empty plan counts on the members that gave no status, and that were not named as lost.
+fn check_that_nothing_is_hidden(
+    status: &ClusterStatus,
+    lost: &BTreeSet<NodeId>,
+) -> Result<(), Failure> {
+    let absent = status.members.iter().filter(|it| it.status.is_err() && !lost.contains(&it.node));
+    let (unknown, errors): (Vec<_>, Vec<_>) =
+        absent.filter_map(|it| Some((it.node, it.status.as_ref().err()?))).unzip();
+    let without = lost.iter().chain(&unknown).copied().collect();
+    let Some(error) = errors.first() else { return Ok(()) };
+    if RecoveryPlan::new(&status.map, &reports(status), &without)
+        .is_ok_and(|it| it.rebuilds.is_empty())
+    {
+        return Ok(());
+    }
+    let why =
+        format!("some groups need {}, from which no status came", kore_health::nodes(&unknown));
+    Err(Failure::new(Kind::NotAttempted, why)
+        .with_cause(error.to_string())
+        .advise("Nothing was changed.")
+        .advise("Name the nodes that are gone for good. One that runs and refuses you is not."))
+}
+
+/// The members that gave no status, though a peer hears them. Each comes with that peer.
+fn heard_nodes(status: &ClusterStatus) -> impl Iterator<Item = (NodeId, NodeId)> {
+    let answers = || status.members.iter().flat_map(|it| &it.status);
+    let absent = status.members.iter().filter(|it| it.status.is_err());
+    absent.filter_map(move |it| {
+        Some((it.node, kore_health::hearer(&status.map, answers(), it.node)?))
+    })
+}
+
+/// Whether a node has answered, only to refuse the caller.
+fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::NotAttempted(why) if !why.is_retryable())
+}
+
+/// The nodes that no peer hears, and that do not answer a second, longer call either. One that has restarted
+/// takes longer to refuse a user than the status waits, and it may have the only copy of some writes.
 async fn silent_nodes(client: &Client, status: &ClusterStatus) -> BTreeSet<NodeId> {
     let ask = async |node| match client.member_status(&status.map, node).await {
-        Ok(_) | Err(Error::NotAttempted(NotAttempted::Unavailable { .. })) => None,
+        Ok(_) | Err(Error::NotAttempted(_)) => None,
         Err(_) => Some(node),
     };
-    let absent = status.members.iter().filter(|it| it.status.is_err());
+    let heard = BTreeMap::from_iter(heard_nodes(status));
+    let absent =
+        status.members.iter().filter(|it| it.status.is_err() && !heard.contains_key(&it.node));
     join_all(absent.map(|it| ask(it.node))).await.into_iter().flatten().collect()
 }
 
@@ -208,10 +257,19 @@ fn find_lost(status: &ClusterStatus, name: &str) -> Result<NodeId, Failure> {
 }
 
 fn plan(status: &ClusterStatus, lost: &BTreeSet<NodeId>) -> Result<RecoveryPlan, RecoveryBlocked> {
+    let mut refusing = status.members.iter().filter(|it| it.status.as_ref().is_err_and(is_refusal));
+    if let Some(member) = refusing.find(|it| lost.contains(&it.node)) {
+        return Err(RecoveryBlocked::StillAnswers(member.node));
+    }
+    if let Some((node, by)) = heard_nodes(status).find(|(node, _)| lost.contains(node)) {
+        return Err(RecoveryBlocked::StillHeard { node, by });
+    }
+    RecoveryPlan::new(&status.map, &reports(status), lost)
+}
+
+fn reports(status: &ClusterStatus) -> SurvivorReports {
     let members = status.members.iter();
-    let reports =
-        members.filter_map(|it| Some((it.node, it.status.clone().ok()?.survivor_reports())));
-    RecoveryPlan::new(&status.map, &reports.collect(), lost)
+    members.filter_map(|it| Some((it.node, it.status.clone().ok()?.survivor_reports()))).collect()
 }
 
 fn is_time_in_doubt(status: &ClusterStatus) -> bool {

@@ -29,7 +29,7 @@ async fn one_survivor_brings_the_cluster_back_and_the_lost_nodes_stay_out() {
     assert!(shown.stdout.contains("nodes 2, 3") && shown.stdout.contains("4 groups"), "{shown:?}");
     kore.run("cluster recover 1,2 --yes --timeout 2s").failed(4, &["node 1 answers"]);
     let unnamed = kore.run("cluster recover --yes --timeout 2s");
-    assert!(unnamed.text().contains("No group has lost"), "{unnamed:?}");
+    unnamed.failed(4, &["some groups need nodes 2, 3", "Nothing was changed"]);
 
     let done = kore.run("cluster recover 2,3 --yes --timeout 5s");
     assert!(done.text().contains("and the control group, which now serve"), "{done:?}");
@@ -131,4 +131,27 @@ async fn a_cluster_of_two_is_healthy_again_once_its_lost_node_has_a_successor() 
     kore.nodes.restart(1).unwrap();
     kore.nodes.wait_ready().unwrap();
     assert!(kore.run("cluster status --wait 60s").text().contains("2 nodes"));
+}
+
+#[tokio::test]
+async fn nodes_that_refuse_the_login_are_neither_missed_nor_given_up() {
+    let mut kore = Kore::secured(3).await;
+    kore.settle().await;
+    for node in 1..3 {
+        let file = kore.nodes.node_certs_dir(node).join(kore_control::ROOT_HASH_FILE);
+        kore.nodes.stop(node);
+        std::fs::write(file, "0".repeat(64)).unwrap();
+        kore.nodes.restart(node).unwrap();
+        kore.nodes.wait_ready().unwrap();
+    }
+    until("the status says that both run, and misses no majority", async || {
+        let status = kore.run("cluster status").stdout;
+        status.matches("since node 1 hears it").count() >= 2
+            && !(status.contains("No majority") || status.contains("No leader"))
+    })
+    .await;
+    let plan = kore.run("cluster recover --dry-run");
+    plan.failed(4, &["some groups need nodes 2, 3"]);
+    assert!(!plan.stdout.contains("To be removed"), "{plan:?}");
+    kore.run("cluster recover 2,3 --yes").failed(4, &["node 2 answers"]);
 }
