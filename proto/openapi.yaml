@@ -326,6 +326,10 @@ paths:
           in: query
           description: How long to wait for an event if there is none yet, up to `60s`.
           schema: { type: string, default: 0s }
+        - name: stream_id
+          in: query
+          description: From an earlier answer. The request is refused if the name is now another stream's.
+          schema: { type: integer }
       responses:
         "200":
           description: Consecutive events. Continue from `next_offset`.
@@ -333,11 +337,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [first_offset, next_offset, end_offset, events]
+                required: [first_offset, next_offset, end_offset, stream_id, events]
                 properties:
                   first_offset: { type: integer, format: int64 }
                   next_offset: { type: integer, format: int64 }
                   end_offset: { type: integer, format: int64 }
+                  stream_id: { type: integer }
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         default: { $ref: "#/components/responses/NotAttempted" }
   /v1/streams/{stream}/events:
@@ -384,6 +389,10 @@ paths:
           in: query
           description: Such as `3,4`, or `3:120,4:77` to resume each at an offset. By default, all.
           schema: { type: string }
+        - name: stream_id
+          in: query
+          description: From an earlier answer. The request is refused if the name is now another stream's.
+          schema: { type: integer }
       responses:
         "200":
           description: |
@@ -598,7 +607,7 @@ components:
       oneOf:
         - allOf:
             - $ref: "#/components/schemas/EventOffset"
-            - { required: [type], properties: { type: { const: start } } }
+            - { required: [type, stream_id], properties: { type: { const: start }, stream_id: { type: integer } } }
         - allOf:
             - $ref: "#/components/schemas/Event"
             - { required: [type], properties: { type: { const: event } } }

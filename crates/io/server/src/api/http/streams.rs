@@ -15,7 +15,8 @@ use axum::response::{IntoResponse, Response};
 use futures::stream::{BoxStream, SelectAll};
 use futures::{StreamExt, stream};
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::{Header, Name, Offset, StreamPartition, limits};
+use kore_model::group::StreamPartitionRef;
+use kore_model::{Header, Name, Offset, StreamId, StreamPartition, limits};
 use kore_records::{DecodeError, Record};
 use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::EventHeader;
@@ -26,7 +27,9 @@ use serde_json::{Value, json};
 
 use super::error::{HttpError, malformed};
 use super::{GatewayState, json_response, rfc3339};
+use crate::api::offset_bounds::HighestOffsets;
 use crate::fanout::Fanout;
+use crate::fanout::subscription::find_stream;
 use crate::fanout::tail::doubt_own_map;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
 use crate::security::Principal;
@@ -37,6 +40,8 @@ pub const EVENTS_MAX: usize = 10_000;
 /// An idle tail sends an empty line this often, to keep proxies open and to notice a reader that
 /// left.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
+/// How long a resumed tail waits to hear where its partitions end.
+const END_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The query parameters of a request for a page.
 #[derive(Deserialize)]
@@ -44,6 +49,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(2);
 pub struct PageParameters {
     from: Option<String>,
     limit: Option<usize>,
+    stream_id: Option<StreamId>,
     #[serde(default, deserialize_with = "duration::optional")]
     wait: Option<Duration>,
 }
@@ -59,6 +65,8 @@ pub struct TailParameters {
     /// `3,4` for two partitions, or `3:120,4:77` to say where to resume each. An item `*` adds
     /// all other partitions, from their first events.
     partitions: Option<String>,
+    /// From a `start` line. The tail is refused if the name is now another stream's.
+    stream_id: Option<StreamId>,
 }
 
 #[derive(Serialize)]
@@ -85,6 +93,7 @@ enum Line {
     Start {
         partition: StreamPartition,
         offset: Offset,
+        stream_id: StreamId,
     },
     Event(EventJson),
     /// The last line.
@@ -93,6 +102,7 @@ enum Line {
 
 /// Turns a subscription's pushes into lines.
 struct TailEncoder {
+    stream_id: StreamId,
     started: BTreeSet<StreamPartition>,
     last_sent: Instant,
     has_ended: bool,
@@ -125,20 +135,25 @@ pub async fn page(
         first_offset: Offset,
         next_offset: Offset,
         end_offset: Offset,
+        stream_id: StreamId,
         events: Vec<EventJson>,
     }
 
     let (api, Path((stream, partition))) = (gateway.api()?, path?);
     let Query(parameters) = parameters?;
-    let (start, PageParameters { limit, wait, .. }) = (parameters.start()?, parameters);
+    let (start, PageParameters { limit, wait, stream_id, .. }) = (parameters.start()?, parameters);
     let wait = wait.unwrap_or_default().min(limits::TIMEOUT);
     let permit = api.reserve_task(&principal, RequestCost::of(stream.len()))?;
-    let fetch = Fetch { wait, ..Fetch::new(stream, partition, start) };
+    api.node.auth.authorize(&principal, Permission::stream(Right::Read, &stream))?;
+    let find = |map: &Arc<ClusterMap>| find_stream(map, &stream, stream_id);
+    let stream_id = api.forwarder.look_up(LOOK_UP_TIMEOUT, false, find).await?;
+    let fetch = Fetch { wait, stream_id: Some(stream_id), ..Fetch::new(stream, partition, start) };
     let page = api.fetch(&principal, fetch, permit).await?;
     let limit = limit.unwrap_or(EVENTS_DEFAULT).clamp(1, EVENTS_MAX);
     let events = events_of(&page).take(limit).collect::<Result<Vec<_>, _>>()?;
     let next_offset = events.get(limit - 1).map_or(page.next, |last| Offset(last.offset.0 + 1));
-    let page = PageJson { first_offset: page.first, next_offset, end_offset: page.end, events };
+    let (first_offset, end_offset) = (page.first, page.end);
+    let page = PageJson { first_offset, next_offset, end_offset, stream_id, events };
     Ok(json_response(&page))
 }
 
@@ -158,12 +173,13 @@ pub async fn tail(
         api.node.current_map().await?;
     }
     let find = |map: &Arc<ClusterMap>| {
+        find_stream(map, &name, parameters.stream_id)?;
         let stream = *map.catalog.stream(&name)?;
         map.catalog.cluster_partition(&stream, last).map(|_| stream)
     };
     let found = api.forwarder.look_up(LOOK_UP_TIMEOUT, false, find).await?;
     let from = parameters.positions(found.partitions)?;
-    let stream_id = Some(found.id);
+    let (stream_id, of) = (Some(found.id), name.clone());
     let request =
         TailRequest { stream: name, stream_id, from, decoded: false, role: TailRole::Any };
     let mut pushes = doubt_own_map(api.fanout.tail(&principal, request.clone()).await);
@@ -172,8 +188,22 @@ pub async fn tail(
     if let Some(stop) = first.stops.first() {
         return Err(HttpError::from(stop.reason.clone()).with("partition", stop.partition));
     }
-    let encoder =
-        TailEncoder { started: BTreeSet::new(), last_sent: Instant::now(), has_ended: false };
+    // With no ID, only an offset past the end shows that the reader was in an earlier stream of this name.
+    if parameters.stream_id.is_none() {
+        let mut resumed = HighestOffsets::default();
+        for &ReadPosition { partition, start } in &request.from {
+            let is_seen =
+                |at| first.pages.iter().any(|it| it.partition == partition && at <= it.end);
+            if let Start::Offset(at) = start
+                && !is_seen(at)
+            {
+                resumed.add(StreamPartitionRef { stream: of.clone(), partition }, at);
+            }
+        }
+        api.check_ends(resumed, END_TIMEOUT).await?;
+    }
+    let (started, last_sent) = (BTreeSet::new(), Instant::now());
+    let encoder = TailEncoder { stream_id: found.id, started, last_sent, has_ended: false };
     let mut pushes = stream::iter([first]).chain(pushes).boxed();
     if parameters.is_whole() {
         pushes = with_new_partitions(api.fanout.clone(), principal, request, pushes);
@@ -281,7 +311,8 @@ impl TailEncoder {
     ) -> Result<(), HttpError> {
         for page in pages {
             if self.started.insert(page.partition) {
-                put_line(&Line::Start { partition: page.partition, offset: page.first }, chunk);
+                let (partition, offset, stream_id) = (page.partition, page.first, self.stream_id);
+                put_line(&Line::Start { partition, offset, stream_id }, chunk);
             }
             for event in events_of(&page) {
                 put_line(&Line::Event(event?), chunk);

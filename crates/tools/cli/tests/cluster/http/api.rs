@@ -169,13 +169,37 @@ async fn a_tail_says_where_it_starts_and_why_it_ends() {
     let http = kore.http(0);
     http.batch(&claim("before")).await.json(200);
     let mut tail = http.lines(&format!("/v1/streams/{STREAM}/tail?partitions=2")).await.unwrap();
-    assert_eq!(tail.next().await.unwrap(), json!({ "type": "start", "partition": 2, "offset": 1 }));
+    assert_eq!(
+        tail.next().await.unwrap(),
+        json!({ "type": "start", "partition": 2, "offset": 1, "stream_id": 2 })
+    );
     http.batch(&claim("after")).await.json(200);
     assert_eq!(tail.next().await.unwrap()["value"], "after");
     kore.client.drop_stream(STREAM).await.unwrap();
     let last = tail.next().await.unwrap();
     assert_eq!((&last["type"], &last["reason"]), (&json!("error"), &json!("unknown_stream")));
     assert_eq!(tail.next().await, None);
+}
+
+#[tokio::test]
+async fn a_reader_does_not_resume_in_a_new_stream_of_the_same_name() {
+    let kore = Kore::start_with_http(1).await;
+    let (http, stream) = (kore.http(0), format!("/v1/streams/{STREAM}"));
+    http.batch(&claim("old")).await.json(200);
+    let id =
+        http.get(&format!("{stream}/partitions/2/events")).await.json(200)["stream_id"].clone();
+    let mut tail =
+        http.lines(&format!("{stream}/tail?partitions=2:1&stream_id={id}")).await.unwrap();
+    assert_eq!(tail.next().await.unwrap()["stream_id"], id);
+
+    kore.client.drop_stream(STREAM).await.unwrap();
+    kore.client.create_stream(STREAM, None, Default::default()).await.unwrap();
+    let status =
+        async |path| http.open("GET", &format!("{stream}/{path}"), None).await.unwrap().status();
+    assert_eq!(status("tail?partitions=2:1,*".into()).await, 400, "it is past the end");
+    http.batch(&claim("new")).await.json(200);
+    assert_eq!(status(format!("tail?partitions=2:1,*&stream_id={id}")).await, 404);
+    assert_eq!(status(format!("partitions/2/events?from=1&stream_id={id}")).await, 404);
 }
 
 #[tokio::test]
