@@ -90,6 +90,17 @@ impl EventSizes {
         around.map(|it| it.bytes).sum()
     }
 
+    /// About what these offsets take, if the first range begins at `start`.
+    pub fn bytes_within(&self, mut start: Offset, offsets: &Range<Offset>) -> u64 {
+        let part = |it: &SizedRange| {
+            let first = std::mem::replace(&mut start, it.end);
+            let within = it.end.min(offsets.end).0.saturating_sub(first.max(offsets.start).0);
+            let all = it.end.0.saturating_sub(first.0).max(1);
+            (u128::from(it.bytes) * u128::from(within) / u128::from(all)) as u64
+        };
+        self.0.iter().map(part).sum()
+    }
+
     /// Whether any event from `start` on is uncounted.
     pub fn has_uncounted(&self, start: Offset) -> bool {
         self.0.iter().any(|it| it.end > start && it.bytes == 0)

@@ -20,8 +20,12 @@ impl Api {
         let led_groups = Vec::from_iter(led.keys().copied());
         let groups = led_groups.clone();
         let streams = tokio::task::spawn_blocking(move || {
-            node.events
-                .stream_sizes_on(|it| groups.binary_search(&node.layout.group_of(it)).is_ok())
+            let is_led = |it| groups.binary_search(&node.layout.group_of(it)).is_ok();
+            let mut sizes = node.events.stream_sizes_on(is_led);
+            for (stream, bytes) in node.hole_sizes(|_, partition| is_led(partition)) {
+                *sizes.entry(stream).or_default() += bytes;
+            }
+            sizes
         });
         let mut led_indexes = IndexSizes::new();
         for (table, name, size) in led.values().flat_map(|it| &it.index_sizes) {

@@ -7,6 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use kore_control::{QuotaShares, StreamGrowth};
+use kore_model::{PartitionId, StreamId};
 use kore_node::{Input, WorkerId};
 
 use super::gauges::{NEAR_LIMIT_ENTER, ResourceGauges};
@@ -17,6 +18,22 @@ use crate::shared::pacing;
 /// A stream can pass its quota by what it gets in one pause.
 const PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(200);
+
+impl Node {
+    /// See [`kore_storage::EventStore::hole_sizes`]. It leaves out the streams that were ever compacted.
+    pub fn hole_sizes(
+        &self,
+        is_wanted: impl Fn(StreamId, PartitionId) -> bool,
+    ) -> BTreeMap<StreamId, u64> {
+        let (mut sizes, map) = (self.events.hole_sizes(is_wanted), self.view.map());
+        if !sizes.is_empty() {
+            let compacted =
+                map.catalog.streams.values().filter(|it| map.catalog.was_ever_compacted(it));
+            compacted.for_each(|it| _ = sizes.remove(&it.id));
+        }
+        sizes
+    }
+}
 
 /// Checks the quotas for ever.
 pub fn monitor(node: &Node, gauges: &ResourceGauges) {
@@ -38,7 +55,14 @@ pub fn monitor(node: &Node, gauges: &ResourceGauges) {
             .can_any_be_full(used, limit)
             .then(|| node.events.quota_sizes(|id| shares.get(id)));
         let mut sizes = sizes.unwrap_or_default();
-        let mut full = shares.full_streams(&sizes, used, limit);
+        // A quota is for the whole stream, so it counts the events that are still to be copied here.
+        let mut whole = sizes.clone();
+        if shares.can_any_be_full(0, limit) {
+            for (stream, bytes) in node.hole_sizes(|stream, _| shares.get(stream).is_some()) {
+                *whole.entry(stream).or_default() += bytes;
+            }
+        }
+        let mut full = shares.full_streams(&whole, used, limit);
         let runaways = growth.runaways(&sizes, used, limit, limit / 100 * NEAR_LIMIT_ENTER);
         full.extend(runaways.into_iter().filter(|&it| shares.has_default(it)));
         sizes.retain(|stream, _| full.contains(stream));

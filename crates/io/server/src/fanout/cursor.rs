@@ -185,7 +185,7 @@ impl ReadCursor {
 }
 
 /// Treats a failed read as a hole, because another replica may have the events.
-fn or_missing<T>(read: Result<EventLookup<T>, Error>) -> EventLookup<T> {
+pub(super) fn or_missing<T>(read: Result<EventLookup<T>, Error>) -> EventLookup<T> {
     read.unwrap_or_else(|error| {
         static LIMIT: LogLimit = LogLimit::new();
         if let Some(skipped) = LIMIT.admit() {

@@ -11,13 +11,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::select_ok;
-use kore_model::{Invalid, NodeId, NotAttempted, Offset};
+use kore_model::{Invalid, NodeId, NotAttempted, Offset, Timestamp};
+use kore_storage::ObjectList;
 use kore_wire::{Fetch, Page, Start};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::Fanout;
-use super::cursor::ReadCursor;
+use super::cursor::{ReadCursor, or_missing};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// It is less than a client waits before it tries another replica.
@@ -47,10 +48,48 @@ impl Fanout {
                 let page = timeout(EXPIRED_TIMEOUT, self.read_expired(cursor, asked, max_bytes));
                 page.await.ok().flatten().ok_or(Invalid::OffsetDropped { asked, first }.into())
             }
+            Start::Time(time) => self.read_from_time(cursor, time, max_bytes).await,
             _ => self.remote_read(cursor, max_bytes).await,
         };
         let page = page?;
         Ok(self.node.readable_part(cursor.log(), Page { end: page.end.max(end), ..page }))
+    }
+
+    /// Has a peer search what we lack. One that is leaving the group hears of no later event and of no
+    /// deletion, so our own start and our own events complete its answer.
+    async fn read_from_time(
+        &self,
+        cursor: &ReadCursor,
+        time: Timestamp,
+        max_bytes: usize,
+    ) -> Result<Page, NotAttempted> {
+        let (stream, partition) = (cursor.stream, cursor.cluster_partition);
+        let page = self.remote_read(cursor, max_bytes).await?;
+        let ours = self.node.events.retained_offsets(stream, partition);
+        let first = if page.is_empty() && page.end < ours.end {
+            let (node, time) = (self.node.clone(), self.node.events.earliest_date(partition, time));
+            let find =
+                move || or_missing(node.events.offset_past(stream, partition, time, page.end));
+            self.cold_reader.search(find).await.map_err(|_| self.unreadable(cursor))?
+        } else if page.first < self.logged_start(cursor) {
+            self.logged_start(cursor)
+        } else {
+            return Ok(page);
+        };
+        let mut cursor = ReadCursor { at: Start::Offset(first), ..cursor.clone() };
+        match cursor.next_stored_page(self, max_bytes).await {
+            Ok(Some(page)) => Ok(page),
+            _ => match Box::pin(self.read_lacking(&cursor, max_bytes)).await {
+                // It was deleted meanwhile, and a read from a time must then search again.
+                Err(NotAttempted::Invalid(_)) => Err(self.unreadable(&cursor)),
+                read => read,
+            },
+        }
+    }
+
+    /// The start offset by the partition's log. No replica may serve an earlier event.
+    fn logged_start(&self, cursor: &ReadCursor) -> Offset {
+        self.node.events.with_objects(cursor.stream, cursor.cluster_partition, ObjectList::start)
     }
 
     /// Returns the page from any peer that still has it. A peer may not have heard that it was
@@ -63,7 +102,10 @@ impl Fanout {
     ) -> Option<Page> {
         let mut peers = self.peers_to_ask(cursor);
         peers.retain(|&peer| !self.node.view.map().is_silent(peer));
-        if peers.is_empty() || asked < self.deleted_on_request(cursor).await? {
+        if peers.is_empty()
+            || asked < self.logged_start(cursor)
+            || asked < self.deleted_on_request(cursor).await?
+        {
             return None;
         }
         let ask = async |peer| {
@@ -85,8 +127,12 @@ impl Fanout {
     ) -> Result<Page, NotAttempted> {
         let fetch = self.fetch_for_peer(cursor, max_bytes);
         // An empty page may only mean that the peer lags. It counts only as the result of a search
-        // by time, from a peer that has at least our events.
-        let end = self.node.events.end(cursor.stream, cursor.cluster_partition);
+        // by time, from a peer that has at least our events, or all that we lack.
+        let (events, partition) = (&self.node.events, cursor.cluster_partition);
+        let end = match events.lacking_to(cursor.stream, partition) {
+            Offset(0) => events.end(cursor.stream, partition),
+            lacking_to => lacking_to,
+        };
         let is_useful = |page: &Page| {
             let is_answer =
                 !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end);

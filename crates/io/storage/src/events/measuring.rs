@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::{EventSizes, Offset, Retention, SizedRange, StreamId, TierChange};
+use kore_model::{EventSizes, Offset, PartitionId, Retention, SizedRange, StreamId, TierChange};
 
 use super::EventStore;
 use super::file_name::SegmentOrigin;
@@ -139,6 +139,24 @@ impl EventStore {
             if share(stream).is_some_and(|share| *bytes >= share) {
                 let logs = self.logs.of_stream(stream);
                 *bytes = bytes.saturating_sub(logs.iter().map(|it| it.bytes_outside_quota()).sum());
+            }
+        }
+        sizes
+    }
+
+    /// What the events that have yet to be copied here took as first stored, for the streams and partitions that
+    /// `is_wanted` selects. A compacted stream's may take far less by now.
+    pub fn hole_sizes(
+        &self,
+        is_wanted: impl Fn(StreamId, PartitionId) -> bool,
+    ) -> BTreeMap<StreamId, u64> {
+        let mut sizes = BTreeMap::new();
+        for log in self.changed_logs().iter().filter(|it| is_wanted(it.id.stream, it.id.partition))
+        {
+            for hole in log.unaccepted(log.holes()) {
+                let start = log.start_offset();
+                let bytes = log.with_objects(|list| list.sizes().bytes_within(start, &hole));
+                *sizes.entry(log.id.stream).or_default() += bytes;
             }
         }
         sizes

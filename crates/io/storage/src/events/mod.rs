@@ -298,7 +298,24 @@ impl EventStore {
         partition: PartitionId,
         time: Timestamp,
     ) -> Result<EventLookup<Offset>> {
-        self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |log| log.offset_at(time))
+        self.offset_past(stream, partition, time, Offset(0))
+    }
+
+    /// The same, given that a peer has no such event before `older_to`.
+    pub fn offset_past(
+        &self,
+        stream: StreamId,
+        partition: PartitionId,
+        time: Timestamp,
+        older_to: Offset,
+    ) -> Result<EventLookup<Offset>> {
+        self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |log| log.offset_at(time, older_to))
+    }
+
+    /// The end of the last range that is neither in memory nor in an intact segment.
+    pub fn lacking_to(&self, stream: StreamId, partition: PartitionId) -> Offset {
+        let last = self.find(stream, partition).and_then(|log| log.lacking().pop());
+        last.map_or(Offset(0), |it| it.end)
     }
 
     /// Skips events from `from` on for as long as the index shows that their producers' timestamps

@@ -300,7 +300,8 @@ impl PartitionLog {
         !has_stale(record_batches, purged_to)
     }
 
-    pub fn offset_at(&self, time: Timestamp) -> Result<EventLookup<Offset>> {
+    /// No event before `older_to` is as late as `time`, so a hole there does not matter.
+    pub fn offset_at(&self, time: Timestamp, older_to: Offset) -> Result<EventLookup<Offset>> {
         // Collect the holes before and after the search, because one may be filled or appear during
         // it.
         let mut holes = self.lacking_since(time);
@@ -322,6 +323,7 @@ impl PartitionLog {
             from = batch.end().min(end);
         };
         holes.extend(self.lacking_since(time));
+        holes.retain(|hole| hole.end > older_to);
         let follows_hole = holes.iter().any(|hole| hole.start < found && first_tried <= hole.end);
         Ok(if follows_hole { Err(ReadMiss::Missing) } else { Ok(found.max(self.start_offset())) })
     }

@@ -67,6 +67,7 @@ mod logging;
 mod lost_site;
 mod membership;
 mod memory;
+mod moves;
 mod outages;
 mod outcomes;
 mod overload;

@@ -1,0 +1,76 @@
+//! While all of a partition's replicas are new, and still copy its old events, clients get the answers
+//! that they got before.
+
+use kore_client::{Error, Fetch, Page, Start};
+use kore_control::NodeState;
+use kore_local::Options;
+use kore_model::{Invalid, NodeId, NotAttempted, Offset, StreamPartition, Timestamp};
+
+use crate::support::{Kore, STREAM, noise, until};
+
+const EVENTS: u64 = 200;
+const EVENT_BYTES: usize = 100_000;
+
+/// The only partition has so many events, in no log. `prepare` runs before the move begins.
+async fn in_a_move(prepare: impl AsyncFnOnce(&Kore)) -> Kore {
+    let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=64KiB".into()];
+    let mut kore = Kore::start_with(Options { partitions: 1, flags, ..Kore::options(3) }).await;
+    for _ in 0..EVENTS {
+        kore.client.append(STREAM, kore_model::Event::new("k", noise(EVENT_BYTES))).await.unwrap();
+    }
+    prepare(&kore).await;
+    (0..3).for_each(|_| _ = kore.nodes.add().unwrap());
+    kore.nodes.wait_ready().unwrap();
+    for node in (1..=3).map(NodeId) {
+        let drain = async || kore.client.set_node_state(node, NodeState::Draining).await.is_ok();
+        until("it drains", drain).await;
+    }
+    until("only new replicas vote, and they lack events", async || {
+        let status = kore.client.status().await;
+        let new = status.members.iter().skip(3).flat_map(|it| &it.status);
+        let replicas = new.flat_map(|it| &it.replicas).filter(|it| it.group.data_group().is_some());
+        let is_alone = |voters: &[NodeId]| voters.iter().all(|it| it.0 > 3);
+        replicas.filter(|it| is_alone(&it.voters) && it.missing_events > 0).count() == 3
+    })
+    .await;
+    kore
+}
+
+async fn fetch(kore: &Kore, start: Start) -> Result<Page, Error> {
+    kore.client.fetch(Fetch::new(STREAM, StreamPartition(0), start)).await
+}
+
+#[tokio::test]
+async fn a_move_hides_no_trim_and_fails_no_read_from_a_time() {
+    let mut last = Timestamp(0);
+    let kore = in_a_move(async |kore| {
+        let page = fetch(kore, Start::Offset(Offset(EVENTS - 1))).await.unwrap();
+        last = page.records().last().unwrap().unwrap().time;
+    })
+    .await;
+    kore.client.append(STREAM, kore.event_on(0, "new")).await.unwrap();
+    let page = fetch(&kore, Start::Time(Timestamp(last.0 + 1))).await.unwrap();
+    assert_eq!(page.first, Offset(EVENTS));
+
+    kore.run(&format!("stream trim {STREAM} --partition 0 --before 150 --yes")).text();
+    let begins_there = async || fetch(&kore, Start::OLDEST).await.unwrap().first == Offset(150);
+    until("the oldest event is the first that is kept", begins_there).await;
+    let dropped = Invalid::OffsetDropped { asked: Offset(0), first: Offset(150) };
+    assert_eq!(fetch(&kore, Start::Offset(Offset(0))).await.unwrap_err(), dropped.into());
+    assert!(kore.replica(3, 0).await.missing_events > 0, "the move ended too soon");
+}
+
+#[tokio::test]
+async fn a_full_stream_stays_full_during_a_move() {
+    let is_refused = async |kore: &Kore| {
+        let appended = kore.client.append(STREAM, kore.event_on(0, "new")).await;
+        matches!(appended, Err(Error::NotAttempted(NotAttempted::StreamFull { .. })))
+    };
+    let kore = in_a_move(async |kore| {
+        kore.run(&format!("stream alter {STREAM} --quota 15MB")).text();
+        until("it is full", async || is_refused(kore).await).await;
+    })
+    .await;
+    until("it is full on the new replicas", async || is_refused(&kore).await).await;
+    assert!(kore.replica(3, 0).await.missing_events > EVENTS / 2, "the move went too far");
+}
