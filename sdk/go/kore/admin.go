@@ -92,6 +92,12 @@ func (c *Client) Partitions(ctx context.Context, stream string) (uint32, error) 
 }
 
 func (c *Client) change(ctx context.Context, change *korepb.AlterClusterRequest) error {
+	// With the version from before its first send, no retry is applied again.
+	sent, err := c.alterCluster(ctx, &korepb.AlterClusterRequest{Change: &korepb.AlterClusterRequest_Barrier{Barrier: &korepb.Unit{}}})
+	if err != nil {
+		return err
+	}
+	change.MapVersion = sent
 	version, err := c.alterCluster(ctx, change)
 	if err != nil {
 		return err

@@ -202,6 +202,10 @@ type AlterClusterRequest struct {
 	// is 0, the node chooses one.
 	ChangeId uint64       `protobuf:"fixed64,1,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	Options  *CallOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	// The version that a `barrier` gave just before the change was first sent. A retry that comes
+	// over 1,024 changes later is not applied, and its outcome is unknown and too old. If it is 0,
+	// the same holds, but a new change can get that answer too: about one in 2,000 after 10,000 such.
+	MapVersion uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*AlterClusterRequest_CreateTable
@@ -269,6 +273,13 @@ func (x *AlterClusterRequest) GetOptions() *CallOptions {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *AlterClusterRequest) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 func (x *AlterClusterRequest) GetChange() isAlterClusterRequest_Change {
@@ -570,9 +581,10 @@ func (*AlterClusterRequest_RaiseClusterVersion) isAlterClusterRequest_Change() {
 // How much of a stream is retained. Events are removed, oldest first, once either limit is passed.
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	AgeMs uint64                 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// The limit for each stream partition. If unset, there is no limit on size. It deletes nothing
-	// of a compacted stream.
+	// It is required, and 0 is refused. To keep events for ever, give 100 years.
+	AgeMs uint64 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The limit for each stream partition. If unset, there is no limit on size. 0 is refused. It
+	// deletes nothing of a compacted stream.
 	Bytes *uint64 `protobuf:"varint,2,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`
 	// If set, an event is also removed once a later one on its partition has the same key. Those
 	// that remain keep their offsets, so this is the only kind of stream whose offsets have gaps.
@@ -636,7 +648,7 @@ func (x *Retention) GetCompaction() *Compaction {
 type Compaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long an event with a key and no value outlasts the events that it replaced. A reader that
-	// gets from the start to the end within this time misses no deletion.
+	// gets from the start to the end within this time misses no deletion. 0 means a day.
 	TombstoneAgeMs uint64 `protobuf:"varint,1,opt,name=tombstone_age_ms,json=tombstoneAgeMs,proto3" json:"tombstone_age_ms,omitempty"`
 	// A younger event is not compacted.
 	MinLagMs uint64 `protobuf:"varint,2,opt,name=min_lag_ms,json=minLagMs,proto3" json:"min_lag_ms,omitempty"`
@@ -3542,10 +3554,12 @@ var File_kore_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_kore_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/scan.proto\x1a\x12kore/v1/user.proto\"\x94\x12\n" +
+	"\x15kore/v1/cluster.proto\x12\akore.v1\x1a\x13kore/v1/batch.proto\x1a\x15kore/v1/options.proto\x1a\x16kore/v1/recovery.proto\x1a\x12kore/v1/scan.proto\x1a\x12kore/v1/user.proto\"\xb5\x12\n" +
 	"\x13AlterClusterRequest\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x06R\bchangeId\x12.\n" +
-	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12#\n" +
+	"\aoptions\x18\x02 \x01(\v2\x14.kore.v1.CallOptionsR\aoptions\x12\x1f\n" +
+	"\vmap_version\x18\x03 \x01(\x04R\n" +
+	"mapVersion\x12#\n" +
 	"\fcreate_table\x18\x04 \x01(\tH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
 	"drop_table\x18\x05 \x01(\tH\x00R\tdropTable\x12P\n" +

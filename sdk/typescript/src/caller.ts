@@ -70,7 +70,9 @@ export class Caller {
 
   /** Returns the version of the map that has the change. */
   async alterCluster(change: pb.DeepPartial<pb.AlterClusterRequest>, timeoutMs?: number): Promise<bigint> {
-    const alterCluster = pb.AlterClusterRequest.create({ ...change, changeId: this.random64() | 1n });
+    // With the version from before its first send, no retry is applied again.
+    const mapVersion = change.barrier ? 0n : await this.alterCluster({ barrier: {} }, timeoutMs);
+    const alterCluster = pb.AlterClusterRequest.create({ ...change, changeId: this.random64() | 1n, mapVersion });
     return expected((await this.call({ alterCluster }, () => CONTROL, { timeoutMs })).mapVersion);
   }
 

@@ -161,7 +161,7 @@ mod tests {
     }
 
     fn apply(map: &mut ClusterMap, change: MetadataChange) -> bool {
-        map.apply(MetadataProposal { token: map.version, change }).is_ok()
+        map.apply(MetadataProposal::new(map.version, change)).is_ok()
     }
 
     fn admit(map: &mut ClusterMap, newcomer: ClusterMember, answering: &[u32]) {

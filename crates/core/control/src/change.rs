@@ -15,12 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::numbering::NUMBER_MAX;
 use crate::stream_change::check_change_stream;
 use crate::{
-    ClusterMap, ClusterVersion, DiskId, GroupId, NodeKey, NodeState, NodeVersions, PlacementChange,
-    StreamChange, UserChange,
+    ClusterMap, ClusterVersion, DiskId, FirstSend, GroupId, NodeKey, NodeState, NodeVersions,
+    PlacementChange, StreamChange, UserChange,
 };
 
-/// Far more changes than are made while one caller is still retrying.
-const RECENT_TOKENS_MAX: usize = 1024;
 /// Keeps the map, which is sometimes sent whole, within a few megabytes.
 pub(crate) const NAMES_MAX: usize = 10_000;
 const NAME_NOT_YET_FREE: NotAttempted =
@@ -194,6 +192,15 @@ pub struct MetadataProposal {
     /// table of the same name.
     pub token: u64,
     pub change: MetadataChange,
+    #[serde(default)]
+    pub first_send: FirstSend,
+}
+
+impl MetadataProposal {
+    /// A node's own proposal.
+    pub fn new(token: u64, change: MetadataChange) -> Self {
+        Self { token, change, first_send: FirstSend::ByNode }
+    }
 }
 
 impl MetadataChange {
@@ -214,6 +221,9 @@ impl ClusterMap {
         if self.recent_tokens.contains(&proposal.token) {
             return Ok(());
         }
+        if self.may_have_forgotten(&proposal) {
+            return Err(Self::forgotten_change());
+        }
         if self.standby.is_fenced() && proposal.change.reaches_standby() {
             return Err(kore_model::FenceChange::refusal());
         }
@@ -224,7 +234,7 @@ impl ClusterMap {
                     && map.predates_fence_of(self) =>
             {
                 let change = MetadataChange::Supersede(map.version);
-                return self.apply(MetadataProposal { token: proposal.token, change });
+                return self.apply(MetadataProposal::new(proposal.token, change));
             }
             MetadataChange::Supersede(rival) if rival < self.version => return Ok(()),
             MetadataChange::Supersede(rival) if rival == self.version => {}
@@ -238,7 +248,7 @@ impl ClusterMap {
             MetadataChange::Rebase(map) => {
                 *self = *map;
                 let change = MetadataChange::Upgrade(ClusterVersion::STORED_ORIGIN);
-                return self.apply(MetadataProposal { token: proposal.token, change });
+                return self.apply(MetadataProposal::new(proposal.token, change));
             }
             MetadataChange::Join { disk, address, rack } => {
                 self.join(self.newcomer(disk, address, rack))?
@@ -340,10 +350,7 @@ impl ClusterMap {
         }
         self.advance_cluster_version();
         self.version += 1;
-        if self.recent_tokens.len() == RECENT_TOKENS_MAX {
-            self.recent_tokens.pop_front();
-        }
-        self.recent_tokens.push_back(proposal.token);
+        self.remember(proposal.token, proposal.first_send);
         Ok(())
     }
 
@@ -459,7 +466,7 @@ mod tests {
     fn join(token: u64, disk: u64, address: &str) -> MetadataProposal {
         let change =
             MetadataChange::Join { disk: DiskId(disk), address: address.into(), rack: "".into() };
-        MetadataProposal { token, change }
+        MetadataProposal::new(token, change)
     }
 
     #[test]
@@ -475,7 +482,7 @@ mod tests {
         let mut map = three_nodes(3);
         let (address, rack, members) = ("host2:1".into(), "".into(), map.ring.clone());
         let change = MetadataChange::Replace { disk: DiskId(9), address, rack, members };
-        map.apply(MetadataProposal { token: 1, change }).unwrap();
+        map.apply(MetadataProposal::new(1, change)).unwrap();
         assert!(map.is_retired(NodeId(2)));
         assert_eq!(map.control.replicas, [NodeId(1), NodeId(4), NodeId(3)]);
         assert_eq!(map.placements[0].founders, [NodeId(1), NodeId(2), NodeId(3)]);
@@ -484,16 +491,11 @@ mod tests {
     #[test]
     fn a_dropped_name_is_not_free_at_once() {
         let mut map = three_nodes(3);
-        let create = |token| MetadataProposal {
-            token,
-            change: MetadataChange::CreateTable { name: "t".into() },
-        };
+        let create =
+            |token| MetadataProposal::new(token, MetadataChange::CreateTable { name: "t".into() });
         map.apply(create(1)).unwrap();
-        map.apply(MetadataProposal {
-            token: 2,
-            change: MetadataChange::DropTable { name: "t".into() },
-        })
-        .unwrap();
+        map.apply(MetadataProposal::new(2, MetadataChange::DropTable { name: "t".into() }))
+            .unwrap();
         assert_eq!(map.apply(create(3)), Err(NAME_NOT_YET_FREE));
     }
 
@@ -504,7 +506,7 @@ mod tests {
         let drop = MetadataChange::DropTable { name: "t".into() };
         let free = MetadataChange::FreeName { of: Collection::Table(TableId(1)) };
         for (token, change) in [(1, &create), (2, &drop), (3, &free), (4, &create), (2, &drop)] {
-            map.apply(MetadataProposal { token, change: change.clone() }).unwrap();
+            map.apply(MetadataProposal::new(token, change.clone())).unwrap();
         }
         assert_eq!(map.catalog.table(&"t".into()), Ok(TableId(2)));
     }

@@ -35,7 +35,7 @@ impl From<MetadataProposal> for crate::MetadataProposal {
             MetadataChange::Restore(map) => crate::MetadataChange::Restore(Box::new((*map).into())),
             change => kore_tagged::convert(change),
         };
-        Self { token, change }
+        Self::new(token, change)
     }
 }
 

@@ -19,6 +19,7 @@ mod placement;
 mod planner;
 mod quota_shares;
 mod recovery;
+mod retries;
 mod rights;
 mod ring;
 mod standby;
@@ -41,6 +42,7 @@ pub use recovery::{
     PlannedRebuild, RebuildOrder, RecoveryBlocked, RecoveryPlan, RecoveryStep, SurvivorReport,
     SurvivorReports,
 };
+pub use retries::{FirstSend, UndatedTokens};
 pub use rights::{Grant, Permission, Right, Scope};
 pub use standby::{
     Grantor, LeaseEnd, Seat, SiteLeaseId, SiteLeaseTerms, StandbyChange, StandbyState,

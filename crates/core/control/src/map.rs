@@ -131,6 +131,9 @@ pub struct ClusterMap {
     /// See [`Self::first`]. Only nodes have them, and none of a cluster that an earlier release founded.
     #[serde(default)]
     pub founders: Vec<Founder>,
+    /// Only nodes have them.
+    #[serde(default)]
+    pub undated_tokens: crate::UndatedTokens,
 }
 
 impl GroupId {
@@ -213,6 +216,7 @@ impl ClusterMap {
             reservations: Reservations::default(),
             last_name_id: 0,
             recent_tokens: VecDeque::new(),
+            undated_tokens: Default::default(),
             users: Users::default(),
             trusts_disks: false,
             standby: Default::default(),

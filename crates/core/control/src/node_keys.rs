@@ -103,7 +103,7 @@ mod tests {
         let mut map =
             ClusterMap::bootstrap(ClusterId(1), ClusterSettings::default(), members.collect());
         let apply = |map: &mut ClusterMap, change| {
-            map.apply(MetadataProposal { token: map.version, change }).unwrap()
+            map.apply(MetadataProposal::new(map.version, change)).unwrap()
         };
         let [old, shared] = [b"a", b"b"].map(|it| NodeKey::of(it));
         for (node, key) in [(4, old), (4, shared), (5, shared)] {

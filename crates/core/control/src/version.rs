@@ -61,6 +61,8 @@ impl ClusterVersion {
     pub(crate) const DROPPED_USERS: Self = Self(9);
     /// The control group's log starts from a map that is stored.
     pub const STORED_ORIGIN: Self = Self(9);
+    /// A change says when it was first sent. None of the earlier ones did.
+    const DATED_CHANGES: Self = Self(9);
 
     /// The version that this build writes.
     pub fn latest() -> Self {
@@ -107,6 +109,11 @@ impl ClusterMap {
     /// Raises the cluster version. Only a node that has marked its directory with it can get this map.
     pub(crate) fn upgrade(&mut self, version: ClusterVersion) {
         self.cluster_version.migrate(&mut self.catalog, version);
+        if self.cluster_version < ClusterVersion::DATED_CHANGES
+            && ClusterVersion::DATED_CHANGES <= version
+        {
+            self.recent_tokens.iter().for_each(|&token| self.undated_tokens.insert(token));
+        }
         (self.cluster_version, self.target_cluster_version) = (version, version);
         self.members.values_mut().for_each(|it| it.versions = NodeVersions::only(version));
     }
@@ -164,7 +171,7 @@ mod tests {
     const NEW: ClusterVersion = ClusterVersion(2);
 
     fn apply(map: &mut ClusterMap, change: MetadataChange) -> Result<(), NotAttempted> {
-        map.apply(MetadataProposal { token: map.version, change })
+        map.apply(MetadataProposal::new(map.version, change))
     }
 
     fn report(map: &mut ClusterMap, node: u32, min: ClusterVersion, max: ClusterVersion) {

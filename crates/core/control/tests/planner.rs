@@ -74,7 +74,7 @@ impl Fleet {
                 |it: &PlacementChange| it.to.iter().filter(|&&node| is_new(it, node)).count();
             self.copied += moves.iter().map(copies).sum::<usize>();
         }
-        self.map.apply(MetadataProposal { token: self.map.version, change })
+        self.map.apply(MetadataProposal::new(self.map.version, change))
     }
 
     fn join(&mut self, rack: &str) {

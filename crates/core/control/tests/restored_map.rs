@@ -18,14 +18,14 @@ fn only_one_of_two_changes_of_a_revision_passes_when_the_maps_version_comes_roun
         partitions: Some(1),
         retention: Default::default(),
     };
-    map.apply(MetadataProposal { token: 1, change }).unwrap();
+    map.apply(MetadataProposal::new(1, change)).unwrap();
     map.version -= 1;
     let if_revision = Some(map.catalog.streams["orders"].revision);
     let passed = [2, 3].map(|count| {
         let change =
             StreamChange { partitions: Some(count), if_revision, ..StreamChange::default() };
         let change = MetadataChange::AlterStream { name: "orders".into(), change };
-        map.apply(MetadataProposal { token: count.into(), change }).is_ok()
+        map.apply(MetadataProposal::new(count.into(), change)).is_ok()
     });
     assert_eq!(passed, [true, false]);
 }

@@ -24,7 +24,7 @@ fn cluster(nodes: u32) -> ClusterMap {
 }
 
 fn apply(map: &mut ClusterMap, change: MetadataChange) -> Result<(), NotAttempted> {
-    map.apply(MetadataProposal { token: map.version, change })
+    map.apply(MetadataProposal::new(map.version, change))
 }
 
 fn nodes(numbers: &[u32]) -> Vec<NodeId> {

@@ -596,7 +596,7 @@ mod tests {
             let (name, retention) = (Name::from(format!("s{token}")), Retention::default());
             let first = StreamPartitionRef { stream: name.clone(), partition: StreamPartition(0) };
             let change = MetadataChange::CreateStream { name, partitions: None, retention };
-            map.apply(MetadataProposal { token, change }).unwrap();
+            map.apply(MetadataProposal::new(token, change)).unwrap();
             let offsets = vec![(first, CommittedOffset { offset: Offset(1), metadata: "".into() })];
             let commit = GroupRequest::CommitOffsets { is_native: false, identity: None, offsets };
             store.handle_request(GroupCaller(2 * token), commit, true, &map, rng);

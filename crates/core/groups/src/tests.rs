@@ -59,7 +59,7 @@ impl Rig {
     }
 
     fn alter(&mut self, change: MetadataChange) {
-        self.map.apply(MetadataProposal { token: self.map.version, change }).unwrap();
+        self.map.apply(MetadataProposal::new(self.map.version, change)).unwrap();
     }
 
     fn create(&mut self, nth: usize, partitions: Option<u32>) {

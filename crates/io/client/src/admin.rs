@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
 use kore_control::{
-    ClusterMap, ClusterVersion, GroupId, MetadataChange, MetadataProposal, NodeState, StreamChange,
+    ClusterMap, ClusterVersion, FirstSend, GroupId, MetadataChange, MetadataProposal, NodeState,
+    StreamChange,
 };
 use kore_health::ClusterHealth;
 use kore_model::{
@@ -198,21 +199,9 @@ impl Client {
 
     /// Returns a map that has every change acknowledged so far. It needs the control group.
     pub async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
-        let proposal = MetadataProposal { token: 0, change: MetadataChange::Barrier };
         let deadline = tokio::time::Instant::now() + self.timeout;
         let unavailable = Error::NotAttempted(NotAttempted::Unavailable { partition: None });
-        let version = match self.alter_cluster(proposal, self.timeout).await {
-            Response::Changed { map_version } => map_version,
-            // A barrier changes nothing, so it does not matter whether it ran.
-            Response::Unknown(_) => return Err(unavailable),
-            other => return Err(Error::from_unexpected(other)),
-        };
-        let catch_up = async {
-            while self.map().version < version && self.describe().await?.version < version {
-                tokio::time::sleep(MAP_POLL).await;
-            }
-            Ok(self.map())
-        };
+        let catch_up = self.map_of(self.barrier().await?);
         tokio::time::timeout_at(deadline, catch_up).await.unwrap_or(Err(unavailable))
     }
 
@@ -430,12 +419,45 @@ impl Client {
     }
 
     pub(crate) async fn change(&self, change: MetadataChange) -> Result<(), Error> {
-        let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
-        match self.alter_cluster(proposal, self.timeout).await {
-            // The change has been made. If the new map does not come now, the first request that
-            // needs it will fetch it.
-            Response::Changed { .. } => self.describe().await.map(drop).or(Ok(())),
+        let version = self.change_once(change).await?;
+        // The change has been made. If the new map does not come now, the first request that
+        // needs it will fetch it.
+        let described = async {
+            self.describe().await?;
+            self.map_of(version).await
+        };
+        _ = tokio::time::timeout(self.timeout, described).await;
+        Ok(())
+    }
+
+    /// Makes a change that no retry applies again, and returns the version of the map that has it.
+    pub(crate) async fn change_once(&self, change: MetadataChange) -> Result<u64, Error> {
+        let began = tokio::time::Instant::now();
+        let first_send = FirstSend::After(self.barrier().await?);
+        let proposal =
+            MetadataProposal { token: rand::random_range(1..=u64::MAX), change, first_send };
+        match self.alter_cluster(proposal, self.timeout.saturating_sub(began.elapsed())).await {
+            Response::Changed { map_version } => Ok(map_version),
             other => Err(Error::from_unexpected(other)),
         }
+    }
+
+    /// The version that a map must have to include every change acknowledged so far.
+    async fn barrier(&self) -> Result<u64, Error> {
+        let proposal = MetadataProposal::new(0, MetadataChange::Barrier);
+        match self.alter_cluster(proposal, self.timeout).await {
+            Response::Changed { map_version } => Ok(map_version),
+            // A barrier changes nothing, so it does not matter whether it ran.
+            Response::Unknown(_) => Err(NotAttempted::Unavailable { partition: None }.into()),
+            other => Err(Error::from_unexpected(other)),
+        }
+    }
+
+    /// Waits for a map of at least this version.
+    async fn map_of(&self, version: u64) -> Result<Arc<ClusterMap>, Error> {
+        while self.map().version < version && self.describe().await?.version < version {
+            tokio::time::sleep(MAP_POLL).await;
+        }
+        Ok(self.map())
     }
 }

@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_control::{
-    ClusterMap, Grant, GroupId, MetadataChange, MetadataProposal, Quotas, Token, User, UserChange,
-};
-use kore_model::{Invalid, Name, NodeId, NotAttempted, Response};
+use kore_control::{ClusterMap, Grant, GroupId, MetadataChange, Quotas, Token, User, UserChange};
+use kore_model::{Invalid, Name, NodeId, NotAttempted};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::wall_time;
@@ -56,11 +54,7 @@ impl Client {
             is_own && matches!(change, UserChange::Drop | UserChange::RevokeToken(_));
         let knew_us = if may_lock_us_out { self.nodes_that_let_us_in().await } else { Vec::new() };
         let change = MetadataChange::AlterUser { name: name.into(), change };
-        let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
-        let version = match self.alter_cluster(proposal, self.timeout).await {
-            Response::Changed { map_version } => map_version,
-            other => return Err(Error::from_unexpected(other)),
-        };
+        let version = self.change_once(change).await?;
         // Describing fails if the caller has just revoked its own token.
         let map = self.describe().await.unwrap_or_else(|_| self.map());
         let confirm = async |node| {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{
-    ClusterId, ClusterMap, ClusterVersion, Footprint, GroupId, MetadataChange, MetadataProposal,
-    NodeCapacity, ReplicaReport, StreamChange,
+    ClusterId, ClusterMap, ClusterVersion, FirstSend, Footprint, GroupId, MetadataChange,
+    MetadataProposal, NodeCapacity, ReplicaReport, StreamChange,
 };
 use kore_model::{
     Bottleneck, ClockState, ClockStatus, Invalid, Layout, LogIndex, NodeId, PartitionId,
@@ -298,7 +298,9 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::StartMoves(_)
             | MetadataChange::FinishMoves(_) => return Self::default(),
         };
-        Self { change_id: proposal.token, options: Some(options.into()), change: Some(change) }
+        let map_version = if let FirstSend::After(it) = proposal.first_send { it } else { 0 };
+        let (options, change) = (Some(options.into()), Some(change));
+        Self { change_id: proposal.token, options, map_version, change }
     }
 }
 
@@ -387,7 +389,11 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
                 MetadataChange::AlterUser { name, change }
             }
         };
-        let proposal = MetadataProposal { token: request.change_id, change };
+        let first_send = match request.map_version {
+            0 => FirstSend::Undated,
+            version => FirstSend::After(version),
+        };
+        let proposal = MetadataProposal { token: request.change_id, change, first_send };
         Ok(Self { proposal, options: request.options.into() })
     }
 }

@@ -103,6 +103,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             trusts_disks: map.trusts_disks,
             first_addresses: Default::default(),
             founders: Vec::new(),
+            undated_tokens: Default::default(),
             node_keys: Default::default(),
             tears: Default::default(),
             standby: Default::default(),

@@ -228,7 +228,10 @@ fn proposals() -> impl Iterator<Item = MetadataProposal> {
         MetadataChange::CreateStream { name: "r".into(), partitions: Some(3), retention },
         MetadataChange::CreateTableWithChanges { table: "v".into(), stream: "w".into(), retention },
     ];
-    (1..).zip(changes).map(|(token, change)| MetadataProposal { token, change })
+    (1..).zip(changes).map(|(token, change)| {
+        let first_send = kore_control::FirstSend::Undated;
+        MetadataProposal { token, change, first_send }
+    })
 }
 
 fn is_join(proposal: &MetadataProposal) -> bool {
@@ -241,6 +244,8 @@ fn description() -> ClusterDescription {
     let members = (1..=4).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "r"));
     let mut map = ClusterMap::bootstrap(ClusterId(1), settings, members.collect());
     proposals().for_each(|proposal| map.apply(proposal).unwrap());
+    // Only nodes need these.
+    (map.founders, map.undated_tokens) = Default::default();
     let leaders = [GroupId::Control, RaftGroupId(0).into()]
         .map(|group| Leadership { group, leader: Some(NodeId(2)), term: Term(3) })
         .into();
@@ -432,7 +437,7 @@ fn a_call_read_straight_into_the_model_is_what_the_generated_code_reads_whatever
 #[test]
 fn no_client_can_ask_for_a_join_or_fill_the_control_log() {
     let name = "n".repeat(1 << 20).into();
-    let huge = MetadataProposal { token: 1, change: MetadataChange::DropTable { name } };
+    let huge = MetadataProposal::new(1, MetadataChange::DropTable { name });
     for proposal in proposals().filter(is_join).chain([huge]) {
         let request = pb::AlterClusterRequest::from(AlterCluster { proposal, options: OPTIONS });
         assert!(AlterCluster::try_from(request).is_err());

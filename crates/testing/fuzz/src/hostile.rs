@@ -90,7 +90,7 @@ impl Hostile<'_> {
                 retention: self.retention()?,
             },
         };
-        Ok(MetadataProposal { token: self.choice(32)?.into(), change })
+        Ok(MetadataProposal::new(self.choice(32)?.into(), change))
     }
 
     pub fn order(&mut self) -> Result<ForgetOrder> {

@@ -19,7 +19,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let histories = batches::histories();
     let change =
         MetadataChange::Join { disk: DiskId(4), address: "newcomer:1".into(), rack: "".into() };
-    let hello = Hello::Admit(histories[0].map.cluster, MetadataProposal { token: 1, change });
+    let hello = Hello::Admit(histories[0].map.cluster, MetadataProposal::new(1, change));
     let epoch = Epoch { number: 1, incarnation: Incarnation(1) };
     let accepted = HelloResponse::Accepted { epoch, accepted_before: Some(epoch), echo: None };
     let awaited = postcard::to_stdvec(&Some(Awaited::Replace));

@@ -112,7 +112,7 @@ impl Rig {
         let stream =
             MetadataChange::CreateStream { name: STREAM.into(), partitions: None, retention };
         for (token, change) in [(u64::MAX, table), (u64::MAX - 1, stream)] {
-            rig.alter_cluster(&MetadataProposal { token, change });
+            rig.alter_cluster(&MetadataProposal::new(token, change));
         }
         rig.settle();
         assert_eq!(rig.map.last_name_id, 2, "the names were not made: {:?}", rig.responses);

@@ -30,7 +30,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::from_iter(postcard::to_stdvec(&identity));
     seeds.push(kore_tagged::encode(&identity));
     let change = MetadataChange::SetAddress { node: NodeId(1), address: "a:1".into() };
-    seeds.push(kore_tagged::encode(&MetadataProposal { token: 1, change }));
+    seeds.push(kore_tagged::encode(&MetadataProposal::new(1, change)));
     for rig in batches::histories() {
         seeds.push(kore_tagged::encode(&*rig.map));
         let node = &rig.nodes[0];

@@ -107,7 +107,7 @@ impl Workers {
         let stream = MetadataChange::CreateStream { name, partitions: None, retention };
         let table = MetadataChange::CreateTable { name: TABLE.into() };
         for (token, change) in (1..).zip([table, stream]) {
-            map.apply(MetadataProposal { token, change }).expect("the names are new");
+            map.apply(MetadataProposal::new(token, change)).expect("the names are new");
         }
         let of_node = |id| Worker::all(&config(NodeId(id), log_bytes), map.clone());
         let drivers = (1..=NODES as u32).flat_map(of_node).map(|worker| Driver {

@@ -54,6 +54,9 @@ class Caller:
     async def alter_cluster(self, change: AlterClusterRequest, timeout: float | None = None) -> int:
         """Returns the version of the map that has the change."""
         change.change_id = secrets.randbits(64) | 1
+        if not change.HasField("barrier"):
+            # With the version from before its first send, no retry is applied again.
+            change.map_version = await self.alter_cluster(AlterClusterRequest(barrier=Unit()), timeout)
         response = await self.call(Call(alter_cluster=change), lambda _: CONTROL, timeout=timeout)
         if not response.HasField("map_version"):
             raise unexpected_response()

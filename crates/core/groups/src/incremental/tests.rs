@@ -59,7 +59,7 @@ impl Coordinator {
     }
 
     fn alter(&mut self, change: MetadataChange) {
-        _ = self.map.apply(MetadataProposal { token: self.rng.random(), change });
+        _ = self.map.apply(MetadataProposal::new(self.rng.random(), change));
     }
 
     fn create(&mut self, name: &str, partitions: u32) {

@@ -252,7 +252,7 @@ impl ControlReplica {
                 let highest = std::mem::take(logged).into_values().fold(0, u32::max);
                 let (token, change) =
                     (cx.state.rng.random(), self.map.change_after_drop(of, highest));
-                propose(replica, &MetadataProposal { token, change }, cx);
+                propose(replica, &MetadataProposal::new(token, change), cx);
             }
         }
     }
@@ -330,12 +330,11 @@ impl ControlReplica {
                     }
                     Err(reason) => {
                         let is_refused = |it: &PendingChange| is_theirs(it) && !it.is_applied;
-                        answer(
-                            &mut self.waiting,
-                            is_refused,
-                            &Response::NotAttempted(reason),
-                            &mut replies,
-                        );
+                        let response = match reason == ClusterMap::forgotten_change() {
+                            true => Response::Unknown(UnknownOutcome::TooOld),
+                            false => Response::NotAttempted(reason),
+                        };
+                        answer(&mut self.waiting, is_refused, &response, &mut replies);
                     }
                 }
             }
@@ -418,7 +417,7 @@ impl ControlReplica {
         if let MetadataChange::Rebase(map) = proposal.change {
             self.map = *map;
             let change = MetadataChange::Upgrade(ClusterVersion::STORED_ORIGIN);
-            return self.apply_change(MetadataProposal { token: proposal.token, change }, term);
+            return self.apply_change(MetadataProposal::new(proposal.token, change), term);
         }
         let is_restore = matches!(proposal.change, MetadataChange::Restore(_));
         if is_restore || epoch(term) <= epoch(Term(self.map.version)) {
@@ -480,7 +479,7 @@ impl ControlReplica {
     /// Proposes a change for which nobody waits.
     fn propose_own(&mut self, change: MetadataChange, cx: &mut Context) {
         let replica = self.replica.as_mut().expect("only a leader proposes");
-        propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
+        propose(replica, &MetadataProposal::new(cx.state.rng.random(), change), cx);
     }
 
     /// Gives the Raft group the current map. It is small, so snapshots and truncation points carry
@@ -552,7 +551,7 @@ mod tests {
         fn entry(&self, index: u64) -> LogEntry {
             let name = format!("table-{}-{index}", self.0.0).into();
             let change = MetadataChange::CreateTable { name };
-            let proposal = MetadataProposal { token: self.0.0 + index, change };
+            let proposal = MetadataProposal::new(self.0.0 + index, change);
             let payload = encode_proposal(&proposal).into();
             LogEntry::of_command(self.0, LogIndex(index), payload)
         }

@@ -142,8 +142,8 @@ mod tests {
         for token in 0..changes {
             let kafka = format!("{token:0200}");
             let change = MetadataChange::Advertise { node: map.ring[0], kafka };
-            log.record(map.version, MetadataProposal { token, change: change.clone() });
-            map.apply(MetadataProposal { token, change }).unwrap();
+            log.record(map.version, MetadataProposal::new(token, change.clone()));
+            map.apply(MetadataProposal::new(token, change)).unwrap();
             maps.push(Arc::new(map.clone()));
         }
         log.follow_map(&map);
@@ -169,9 +169,7 @@ mod tests {
             panic!("the log has all that the peer lacks");
         };
         let mut other = ClusterMap::clone(&maps[0]);
-        other
-            .apply(MetadataProposal { token: 9, change: MetadataChange::TrustDisks(true) })
-            .unwrap();
+        other.apply(MetadataProposal::new(9, MetadataChange::TrustDisks(true))).unwrap();
         assert_eq!(other.version, maps[1].version);
         let mut theirs = MapLog::default();
         assert_eq!(theirs.replay(&other, *changes), None);

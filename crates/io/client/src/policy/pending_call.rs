@@ -140,10 +140,9 @@ impl PendingCall {
     /// Returns what to send: the task itself, or the barrier that checks a name.
     pub fn message(&self) -> ClientTask {
         match self.map_check {
-            MapCheck::AwaitingBarrier { token } => ClientTask::AlterCluster(MetadataProposal {
-                token,
-                change: MetadataChange::Barrier,
-            }),
+            MapCheck::AwaitingBarrier { token } => {
+                ClientTask::AlterCluster(MetadataProposal::new(token, MetadataChange::Barrier))
+            }
             MapCheck::NotStarted | MapCheck::Version(_) => self.task.clone(),
         }
     }

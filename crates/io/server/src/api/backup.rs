@@ -141,7 +141,7 @@ impl Api {
     }
 
     async fn latest_map(&self) -> Option<ClusterMap> {
-        let proposal = MetadataProposal { token: 0, change: MetadataChange::Barrier };
+        let proposal = MetadataProposal::new(0, MetadataChange::Barrier);
         let options = CallOptions { timeout: TIMEOUT, ..None.into() };
         let barrier = self.propose(AlterCluster { proposal, options }, RequestCost::of(0)).await;
         let (Response::Changed { map_version }, map) = (barrier, self.node.view.map()) else {
@@ -158,7 +158,7 @@ impl Api {
         if self.node.view.map().standby.has(&change) {
             return NodeResponse::Done;
         }
-        let proposal = MetadataProposal { token: 0, change: MetadataChange::Standby(change) };
+        let proposal = MetadataProposal::new(0, MetadataChange::Standby(change));
         let options = CallOptions { timeout: TIMEOUT, direct: true, ..None.into() };
         match self.propose(AlterCluster { proposal, options }, RequestCost::of(0)).await {
             Response::Changed { .. } => NodeResponse::Done,

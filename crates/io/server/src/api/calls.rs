@@ -449,6 +449,7 @@ impl Api {
         let deadline = clock::instant() + timeout;
         if proposal.token == 0 {
             proposal.token = rand::random_range(1..=u64::MAX);
+            proposal.first_send = kore_control::FirstSend::After(self.node.view.map().version);
         }
         let job = Job::alter_cluster(proposal.clone());
         let response = match self.node.run(job, cost, deadline).await {

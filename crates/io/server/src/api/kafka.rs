@@ -180,8 +180,7 @@ impl BrokerBackend for KafkaBackend {
     }
 
     async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {
-        let (proposal, options) =
-            (MetadataProposal { token: 0, change }, CallOptions::new(timeout));
+        let (proposal, options) = (MetadataProposal::new(0, change), CallOptions::new(timeout));
         self.0.alter_cluster(&self.1, AlterCluster { proposal, options }, RequestCost::of(0)).await
     }
 

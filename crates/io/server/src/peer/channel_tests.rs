@@ -46,7 +46,7 @@ async fn pair_among(nodes: u64) -> [End; 2] {
             address: format!("unused:{token}"),
             rack: String::new(),
         };
-        map.apply(MetadataProposal { token, change }).unwrap();
+        map.apply(MetadataProposal::new(token, change)).unwrap();
     }
     [1, 2].map(|id| {
         let peers = node_with(id, map.clone(), &MemoryDisk::new());

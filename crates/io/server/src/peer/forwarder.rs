@@ -86,7 +86,7 @@ impl Forwarder {
 
     /// Asks the control group for its map's version, and waits until this node has that map.
     pub async fn latest_map(&self, timeout: Duration) -> Option<Arc<ClusterMap>> {
-        let question = MetadataProposal { token: rand::random(), change: MetadataChange::Barrier };
+        let question = MetadataProposal::new(rand::random(), MetadataChange::Barrier);
         let response = self.client().alter_cluster(question, timeout).await;
         let Response::Changed { map_version } = response else { return None };
         Some(self.node.view.map_after(map_version.saturating_sub(1)).await)

@@ -336,7 +336,7 @@ mod tests {
         let mut newer = cluster(7);
         let (address, rack, members) = ("c".into(), "".into(), newer.ring.clone());
         let change = MetadataChange::Replace { disk: DiskId(9), address, rack, members };
-        newer.apply(MetadataProposal { token: 1, change }).unwrap();
+        newer.apply(MetadataProposal::new(1, change)).unwrap();
         let responses = [member(1, "a", &newer), None, None];
         assert_eq!(check(&empty(3, "c"), &cluster(7), &responses), Ok(()));
     }

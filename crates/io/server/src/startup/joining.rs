@@ -177,8 +177,7 @@ async fn request_admission(
     let client = security.client().timeout(REPORTS_TIMEOUT).with_map(Arc::new(map.clone()));
     let reports = planner::collect_reports(&client, map, map.nodes_to_poll(&me.address)).await;
     let change = map.admission(me.member(), &reports).map_err(|why| why.to_string())?;
-    let responses =
-        propose(security, map, MetadataProposal { token: rand::random(), change }).await;
+    let responses = propose(security, map, MetadataProposal::new(rand::random(), change)).await;
     let newest = bootstrap::newest(map, &responses);
     let is_member = newest.nodes().any(|(_, member)| member.disk == me.disk);
     let refused = || "the control group has yet to admit this node".into();
@@ -197,7 +196,7 @@ pub async fn advertise(node: Arc<Node>, kafka: String) {
             continue;
         }
         let change = MetadataChange::Advertise { node: node.id, kafka: kafka.clone() };
-        propose(security, &map, MetadataProposal { token: rand::random(), change }).await;
+        propose(security, &map, MetadataProposal::new(rand::random(), change)).await;
         sleep(backoff.next(map.ring.len())).await;
     }
 }
@@ -215,7 +214,7 @@ pub async fn register_rack(node: Arc<Node>, rack: String) {
         }
         warn!(from = ?old, to = ?rack, "changing this node's rack, which moves replicas");
         let change = MetadataChange::SetRack { node: node.id, rack: rack.clone() };
-        propose(&node.security, &map, MetadataProposal { token: rand::random(), change }).await;
+        propose(&node.security, &map, MetadataProposal::new(rand::random(), change)).await;
         sleep(backoff.next(map.ring.len())).await;
     }
 }
@@ -227,7 +226,7 @@ pub async fn report_key(node: Arc<Node>) {
         let map = node.view.map();
         if map.node_keys.latest(node.id) != Some(key) {
             let change = MetadataChange::ReportKey { node: node.id, key };
-            propose(&node.security, &map, MetadataProposal { token: rand::random(), change }).await;
+            propose(&node.security, &map, MetadataProposal::new(rand::random(), change)).await;
         }
         sleep(backoff.next(map.ring.len())).await;
     }
@@ -267,7 +266,7 @@ pub async fn register_address(peers: Arc<Peers>, me: NodeInfo) {
         stream::iter(heard).for_each_concurrent(ROUTES_CHECKED_AT_ONCE, check).await;
         if is_accepted.load(Relaxed) || map.nodes().count() == 1 {
             let change = MetadataChange::SetAddress { node: node.id, address: me.address.clone() };
-            let proposal = MetadataProposal { token: rand::random(), change };
+            let proposal = MetadataProposal::new(rand::random(), change);
             propose(security, &addresses.correct(map), proposal).await;
         }
         sleep(backoff.next(node.view.map().ring.len()).max(BACKOFF_MAX)).await;

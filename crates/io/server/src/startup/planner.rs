@@ -52,7 +52,7 @@ pub async fn run(node: Arc<Node>) {
         }
         for change in changes {
             log(&change, &map);
-            let job = Job::alter_cluster(MetadataProposal { token: rand::random(), change });
+            let job = Job::alter_cluster(MetadataProposal::new(rand::random(), change));
             match node.run(job, RequestCost::of(0), clock::instant() + TIMEOUT).await {
                 Response::Changed { .. } => {}
                 response => debug!(?response, "a change to the map failed"),

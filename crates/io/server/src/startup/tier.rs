@@ -116,12 +116,8 @@ impl TierConfig {
                 let written = join_all(markers.iter().map(|it| tier.put_marker(it.clone()))).await;
                 if !written.contains(&None) {
                     let change = MetadataChange::EnableTier(ours.tier);
-                    propose(
-                        &node.security,
-                        &map,
-                        MetadataProposal { token: rand::random(), change },
-                    )
-                    .await;
+                    propose(&node.security, &map, MetadataProposal::new(rand::random(), change))
+                        .await;
                 }
             }
             sleep(backoff.next(node.view.map().ring.len())).await;

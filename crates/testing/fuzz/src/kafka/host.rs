@@ -36,7 +36,7 @@ impl RigHost {
     pub fn new() -> Self {
         let mut rig = Rig::new(1);
         let change = MetadataChange::Advertise { node: NODE, kafka: "broker:2".into() };
-        rig.run(Job::alter_cluster(MetadataProposal { token: 0, change }));
+        rig.run(Job::alter_cluster(MetadataProposal::new(0, change)));
         let coordinator = (GroupCoordinator::new(0), GroupCaller(0)).into();
         Self { rig: rig.into(), coordinator, overtaking: Mutex::default() }
     }
@@ -127,7 +127,7 @@ impl BrokerBackend for RigHost {
         let mut rig = self.rig.lock();
         let mut run = |change| {
             let token = rig.responses.len() as u64;
-            rig.run(Job::alter_cluster(MetadataProposal { token, change }))
+            rig.run(Job::alter_cluster(MetadataProposal::new(token, change)))
         };
         for earlier in self.overtaking.lock().drain(..) {
             assert!(matches!(run(earlier), Response::Changed { .. }));

@@ -95,7 +95,7 @@ impl ScriptedCluster {
         let mut map = ClusterMap::bootstrap(ClusterId(1), settings, members);
         let (name, retention) = (STREAM.into(), Retention::default());
         let change = MetadataChange::CreateStream { name, partitions: Some(1), retention };
-        map.apply(MetadataProposal { token: 1, change })?;
+        map.apply(MetadataProposal::new(1, change))?;
         let cluster = Arc::new(Self {
             map: map.into(),
             is_resetting: <_>::default(),

@@ -40,7 +40,7 @@ impl Cluster {
     pub fn alter_cluster(&mut self, host: HostId, token: u64, change: MetadataChange) {
         let caller = self.submit(
             host,
-            Job::alter_cluster(MetadataProposal { token, change }),
+            Job::alter_cluster(MetadataProposal::new(token, change)),
             PROPOSAL_TIMEOUT,
         );
         self.running(host).unawaited.insert(caller);

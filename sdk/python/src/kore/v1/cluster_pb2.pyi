@@ -23,7 +23,7 @@ NODE_STATE_REMOVING: NodeState
 NODE_STATE_RETIRED: NodeState
 
 class AlterClusterRequest(_message.Message):
-    __slots__ = ("change_id", "options", "create_table", "drop_table", "create_stream", "drop_stream", "set_node_state", "choose_voters", "barrier", "create_table_with_changes", "create_ordered_table", "create_index", "drop_index", "alter_stream", "drop_topic", "alter_user", "trust_disks", "declare_lost", "clear_torn_batches", "raise_cluster_version")
+    __slots__ = ("change_id", "options", "map_version", "create_table", "drop_table", "create_stream", "drop_stream", "set_node_state", "choose_voters", "barrier", "create_table_with_changes", "create_ordered_table", "create_index", "drop_index", "alter_stream", "drop_topic", "alter_user", "trust_disks", "declare_lost", "clear_torn_batches", "raise_cluster_version")
     class SetNodeState(_message.Message):
         __slots__ = ("node", "state")
         NODE_FIELD_NUMBER: _ClassVar[int]
@@ -106,6 +106,7 @@ class AlterClusterRequest(_message.Message):
         def __init__(self, table: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
     CHANGE_ID_FIELD_NUMBER: _ClassVar[int]
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
+    MAP_VERSION_FIELD_NUMBER: _ClassVar[int]
     CREATE_TABLE_FIELD_NUMBER: _ClassVar[int]
     DROP_TABLE_FIELD_NUMBER: _ClassVar[int]
     CREATE_STREAM_FIELD_NUMBER: _ClassVar[int]
@@ -126,6 +127,7 @@ class AlterClusterRequest(_message.Message):
     RAISE_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     change_id: int
     options: _options_pb2.CallOptions
+    map_version: int
     create_table: str
     drop_table: str
     create_stream: AlterClusterRequest.CreateStream
@@ -144,7 +146,7 @@ class AlterClusterRequest(_message.Message):
     declare_lost: AlterClusterRequest.DeclareLost
     clear_torn_batches: _batch_pb2.Unit
     raise_cluster_version: int
-    def __init__(self, change_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., create_table: _Optional[str] = ..., drop_table: _Optional[str] = ..., create_stream: _Optional[_Union[AlterClusterRequest.CreateStream, _Mapping]] = ..., drop_stream: _Optional[str] = ..., set_node_state: _Optional[_Union[AlterClusterRequest.SetNodeState, _Mapping]] = ..., choose_voters: _Optional[_Union[AlterClusterRequest.ChooseVoters, _Mapping]] = ..., barrier: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., create_table_with_changes: _Optional[_Union[AlterClusterRequest.CreateTableWithChanges, _Mapping]] = ..., create_ordered_table: _Optional[_Union[AlterClusterRequest.CreateOrderedTable, _Mapping]] = ..., create_index: _Optional[_Union[AlterClusterRequest.CreateIndex, _Mapping]] = ..., drop_index: _Optional[_Union[AlterClusterRequest.DropIndex, _Mapping]] = ..., alter_stream: _Optional[_Union[AlterClusterRequest.AlterStream, _Mapping]] = ..., drop_topic: _Optional[_Union[AlterClusterRequest.DropTopic, _Mapping]] = ..., alter_user: _Optional[_Union[_user_pb2.AlterUser, _Mapping]] = ..., trust_disks: bool = ..., declare_lost: _Optional[_Union[AlterClusterRequest.DeclareLost, _Mapping]] = ..., clear_torn_batches: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., raise_cluster_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, change_id: _Optional[int] = ..., options: _Optional[_Union[_options_pb2.CallOptions, _Mapping]] = ..., map_version: _Optional[int] = ..., create_table: _Optional[str] = ..., drop_table: _Optional[str] = ..., create_stream: _Optional[_Union[AlterClusterRequest.CreateStream, _Mapping]] = ..., drop_stream: _Optional[str] = ..., set_node_state: _Optional[_Union[AlterClusterRequest.SetNodeState, _Mapping]] = ..., choose_voters: _Optional[_Union[AlterClusterRequest.ChooseVoters, _Mapping]] = ..., barrier: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., create_table_with_changes: _Optional[_Union[AlterClusterRequest.CreateTableWithChanges, _Mapping]] = ..., create_ordered_table: _Optional[_Union[AlterClusterRequest.CreateOrderedTable, _Mapping]] = ..., create_index: _Optional[_Union[AlterClusterRequest.CreateIndex, _Mapping]] = ..., drop_index: _Optional[_Union[AlterClusterRequest.DropIndex, _Mapping]] = ..., alter_stream: _Optional[_Union[AlterClusterRequest.AlterStream, _Mapping]] = ..., drop_topic: _Optional[_Union[AlterClusterRequest.DropTopic, _Mapping]] = ..., alter_user: _Optional[_Union[_user_pb2.AlterUser, _Mapping]] = ..., trust_disks: bool = ..., declare_lost: _Optional[_Union[AlterClusterRequest.DeclareLost, _Mapping]] = ..., clear_torn_batches: _Optional[_Union[_batch_pb2.Unit, _Mapping]] = ..., raise_cluster_version: _Optional[int] = ...) -> None: ...
 
 class Retention(_message.Message):
     __slots__ = ("age_ms", "bytes", "compaction")

@@ -178,7 +178,7 @@ impl Story {
     }
 
     fn alter_cluster(&mut self, change: MetadataChange) {
-        self.map.apply(MetadataProposal { token: self.map.version, change }).unwrap();
+        self.map.apply(MetadataProposal::new(self.map.version, change)).unwrap();
     }
 
     fn sent_to(&self) -> Vec<NodeId> {

@@ -101,7 +101,7 @@ pub fn every_pipelined_call() -> Vec<(pb::call::Request, Option<&'static str>)> 
                 .into(),
             ),
             Rpc::AlterCluster(change) => {
-                let proposal = MetadataProposal { token: 0, change };
+                let proposal = MetadataProposal::new(0, change);
                 Kind::AlterCluster(
                     pb::AlterClusterRequest::from(AlterCluster { proposal, options: OPTIONS })
                         .into(),
@@ -255,10 +255,8 @@ pub async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
                 refusal_of_group(grpc.group(pb::GroupRequest::from(call)).await?.into_inner())
             }
             Rpc::AlterCluster(change) => {
-                let alter = AlterCluster {
-                    proposal: MetadataProposal { token: 0, change },
-                    options: OPTIONS,
-                };
+                let alter =
+                    AlterCluster { proposal: MetadataProposal::new(0, change), options: OPTIONS };
                 of_answer(kore_wire::status::from_result(
                     grpc.alter_cluster(pb::AlterClusterRequest::from(alter)).await,
                 )?)

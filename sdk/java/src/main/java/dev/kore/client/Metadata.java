@@ -24,17 +24,22 @@ final class Metadata extends Call<Long> {
    * again.
    */
   static void change(Router router, AlterClusterRequest.Builder change, long timeout) {
+    // With the version from before its first send, no retry is applied again.
+    change.setMapVersion(barrier(router).await(timeout));
     long version = new Metadata(router, change).await(timeout);
     await(
         awaitMap(router, version, Time.now() + Monitor.SILENCE_TIMEOUT).exceptionally(late -> null),
         null);
   }
 
+  private static Metadata barrier(Router router) {
+    return new Metadata(
+        router, AlterClusterRequest.newBuilder().setBarrier(Unit.getDefaultInstance()));
+  }
+
   /** Returns a map that has every change that was made before the call. */
   static CompletableFuture<ClusterMap> latestMap(Router router, long timeout) {
-    var barrier =
-        new Metadata(
-            router, AlterClusterRequest.newBuilder().setBarrier(Unit.getDefaultInstance()));
+    var barrier = barrier(router);
     return barrier
         .start(timeout, DIRECT)
         .thenCompose(version -> awaitMap(router, version, barrier.deadline));
