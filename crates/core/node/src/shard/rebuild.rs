@@ -30,7 +30,11 @@ impl RaftGroupReplica {
     pub fn advance_rebuild(&mut self, cx: &mut Context) {
         self.raft.set_state_log_id(self.applier.last_applied());
         // The entries that wait in the backlog for a snapshot are of no use without it.
-        if !self.is_state_behind_log() && !self.raft.is_state_ahead_of_log() {
+        // A fetched state is saved first, since the only voter could not lead until then.
+        if !(self.is_state_behind_log()
+            || self.raft.is_state_ahead_of_log()
+            || self.raft.is_restoring())
+        {
             self.raft.advance_rebuild(cx);
         } else if self.raft.checkpoint_index() < self.applier.state.index() {
             self.checkpoints.make_urgent();

@@ -328,6 +328,33 @@ fn recover_while_c_restores(replicas: u32, lost: BTreeSet<NodeId>) -> Judgement 
     world.recover_and_judge()
 }
 
+/// C has the state in memory when the others die, and its disk is slow to save that.
+#[test]
+fn a_survivor_with_an_unsaved_snapshot_is_rebuilt_once() -> Judgement {
+    let shape = Shape { segment_bytes: 8 << 10, log_bytes: 16 << 10, ..Shape::plain(3, 1) };
+    let (mut world, group) = (World::new(shape, 0)?, RaftGroupId(0).into());
+    let at_c = |world: &mut World| world.cluster.status(C).into_iter().find(|it| it.group == group);
+    world.cluster.kill(C);
+    write(&mut world, 200)?;
+    world.run_for(A_WHILE)?;
+    world.cluster.start(C);
+    world.expect("C has the state", |it| at_c(it).is_some_and(|c| c.restoring && c.keys == 200))?;
+    [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
+    world.cluster[C].sync_micros = 2_000_000..2_000_001;
+    world.expect("C has no leader", |it| at_c(it).is_some_and(|c| c.leader.is_none()))?;
+
+    let (term, map) = (at_c(&mut world).unwrap().term, world.cluster.map().clone());
+    let (moves, map_version) = (map.placements[0].moves, map.version);
+    let lost = vec![NodeId(1), NodeId(2)];
+    world.cluster.rebuild(C, kore_control::RebuildOrder { group, term, moves, map_version, lost });
+    let is_rebuilding = |world: &mut World| at_c(world).unwrap().recovery.is_rebuilding;
+    world.expect("the rebuild has begun", is_rebuilding)?;
+    assert!(at_c(&mut world).unwrap().restoring);
+    world.expect("the rebuild has ended", |world| !is_rebuilding(world))?;
+    assert!(!at_c(&mut world).unwrap().restoring, "a plan would order the rebuild again");
+    Ok(())
+}
+
 /// Replay ends before the last map, so the node falls back on the one with which it joined.
 #[test]
 fn a_survivor_keeps_what_it_has_gained_since_the_last_map_that_it_replays() -> Judgement {
