@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::letter::TxnMessage;
 use crate::message::{self, MapChanges, MapQuestion, NodeHeartbeat, Pressure, TransferMessage};
+use crate::record::LogId;
 use crate::shard::{RowsAnswer, RowsQuestion};
 use crate::{CheckpointCursor, Corrupt, Epoch, Stamp};
 
@@ -77,6 +78,10 @@ pub(crate) enum PeerMessage {
     /// Between the leaders of the Raft groups that a batch reads without their logs.
     RowsQuestion(Box<RowsQuestion>),
     RowsAnswer(Box<RowsAnswer>),
+    /// Asks whether a replica has the group's data up to this entry, because the sender is to discard its own.
+    VoucherQuestion(LogId),
+    /// It has.
+    Voucher(LogId),
 }
 
 kore_partition::codec_enums! {

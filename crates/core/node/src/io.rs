@@ -248,6 +248,11 @@ pub enum Effect {
         to: NodeId,
         envelope: Envelope,
     },
+    /// Like [`Self::Send`], but only if the event store misses no event of the envelope's group.
+    SendUnlessEventsAreMissing {
+        to: NodeId,
+        envelope: Envelope,
+    },
     /// Like [`Self::Send`], for several envelopes that are already encoded. Each must reach the worker
     /// of its own group.
     SendRun {

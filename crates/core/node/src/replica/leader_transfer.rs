@@ -97,7 +97,11 @@ impl RaftGroup {
     pub(super) fn eligibility(&self, cx: &Context) -> Eligibility {
         if self.is_restoring() {
             Eligibility::Restoring
-        } else if !self.is_proven() || cx.is_disk_hung() || cx.state.is_stopping {
+        } else if !self.is_proven()
+            || self.recovery.has_departed()
+            || cx.is_disk_hung()
+            || cx.state.is_stopping
+        {
             Eligibility::Ineligible
         } else if cx.state.limits.is_at_disk_limit {
             Eligibility::AtLimit

@@ -300,6 +300,9 @@ impl RaftGroup {
             self.raft.become_follower(term, INVALID_ID);
         }
         self.release_log(cx);
+        if self.recovery.has_departed() {
+            return self.evict(true, cx);
+        }
         self.send_recovery_requests(cx);
         self.leader_transfer.tick(self.raft.lead_transferee.is_some());
         self.tick_election(cx);
@@ -321,7 +324,7 @@ impl RaftGroup {
     /// Writes and sends what Raft has ready, and returns what may be applied. The caller must
     /// repeat it until it returns `None`.
     pub fn advance(&mut self, cx: &mut Context) -> Option<CommittedEntries> {
-        if !self.is_rebuilding() {
+        if !self.is_rebuilding() && !self.recovery.has_departed() {
             self.advance_probation(cx);
             self.begin_epoch_if_restored(cx);
             self.install_own_checkpoint(cx);

@@ -72,6 +72,13 @@ impl RaftGroupReplica {
         if self.raft.has_diverged() {
             return;
         }
+        if self.departure.is_some() {
+            return self.raft.rewrite_backlog(
+                &self.applier.backlog,
+                self.applier.backlog_bytes,
+                cx,
+            );
+        }
         self.raft
             .set_state_bytes(self.applier.state.bytes(), self.applier.state.request_id_bytes());
         self.raft.send_summaries(self.applier.state.start_offsets(), cx);

@@ -97,6 +97,7 @@ impl Migration {
 impl RaftGroupReplica {
     fn can_migrate(&self, cx: &Context) -> bool {
         self.raft.is_proven()
+            && self.departure.is_none()
             && self.transfer.is_none()
             && !self.applier.state.is_unloaded()
             && !self.checkpoints.is_busy()

@@ -27,6 +27,7 @@ mod checkpoint_turns;
 mod checkpoints;
 mod cut;
 mod defragmenter;
+mod departure;
 mod drop_check;
 pub(crate) mod entry;
 mod follower_pages;
@@ -229,8 +230,10 @@ impl Shard {
             Input::Job { caller, job, deadline } => {
                 let id = job.group().data_group().expect("a shard's jobs are for partitions");
                 if let JobBody::Term = job.body {
-                    let report =
-                        self.replicas.get(id).and_then(|replica| replica.raft.report_term(cx));
+                    let report = self
+                        .replicas
+                        .get_placed(id)
+                        .and_then(|replica| replica.raft.report_term(cx));
                     // A slow node does not answer, so that clients ask other followers or fall back
                     // on the leader's ReadIndex.
                     let report = report.filter(|_| !cx.state.health.slow_nodes.contains(&cx.id()));
@@ -241,13 +244,13 @@ impl Shard {
                 }
                 // This skips the queue too, because writes are paused until it is answered.
                 if let JobBody::Cut(request) = job.body {
-                    let replica = self.replicas.mark_ready(id);
+                    let replica = self.replicas.mark_placed_ready(id);
                     let response = replica.map(|it| it.answer_cut_request(request, cx));
                     let response = response.unwrap_or(CutResponse::Refused);
                     return cx.reply(caller, Response::Cut(response.into()));
                 }
                 if matches!(job.body, JobBody::Snapshot(_))
-                    && let Some(replica) = self.replicas.mark_ready(id)
+                    && let Some(replica) = self.replicas.mark_placed_ready(id)
                     && let JobBody::Snapshot(step) = job.body
                 {
                     return replica.run_snapshot_step(*step, caller, deadline, cx);
@@ -309,7 +312,7 @@ impl Shard {
                 self.with_replica(raft_group.into(), |it| it.lose_checkpoint(cx));
             }
             Input::Status { caller } => {
-                let present = self.replicas.iter().map(|replica| replica.status(cx));
+                let present = self.replicas.placed().map(|replica| replica.status(cx));
                 let replicas =
                     present.chain(self.migrating.values().map(|it| it.status.clone())).collect();
                 let status = cx.status(replicas);
@@ -323,7 +326,7 @@ impl Shard {
             }
             Input::ListUnsettled { caller, rebuilt } => {
                 let unsettled =
-                    self.replicas.iter().flat_map(|it| it.unsettled(&rebuilt)).collect();
+                    self.replicas.placed().flat_map(|it| it.unsettled(&rebuilt)).collect();
                 let status = WorkerStatus { unsettled, ..WorkerStatus::default() };
                 cx.effects.push(Effect::Status { caller, status });
             }
@@ -384,13 +387,13 @@ impl Shard {
             cx.send_local(WorkerId::SYSTEM, LocalMessage::ProbationEnded(proven));
         }
         let all_proven = |_: &mut u64| {
-            self.recovered.is_empty() && self.replicas.iter().all(|it| it.raft.is_proven())
+            self.recovered.is_empty() && self.replicas.placed().all(|it| it.raft.is_proven())
         };
         if let Some(map_version) = self.unreported_map_version.take_if(all_proven) {
             let proven = LocalMessage::Proven { shard: cx.state.worker, map_version };
             cx.send_local(WorkerId::SYSTEM, proven);
         }
-        if self.is_applying_trust && !self.replicas.iter().any(|it| it.raft.delays_trust()) {
+        if self.is_applying_trust && !self.replicas.placed().any(|it| it.raft.delays_trust()) {
             self.is_applying_trust = false;
             cx.send_local(WorkerId::SYSTEM, LocalMessage::TrustApplied);
         }
@@ -418,7 +421,7 @@ impl Shard {
                 return cx.refuse(caller, leader_state::BUSY);
             }
         }
-        let Some(replica) = self.replicas.mark_ready(id) else {
+        let Some(replica) = self.replicas.mark_placed_ready(id) else {
             let leader = routes::guess(id, cx).filter(|leader| *leader != cx.id());
             return cx.refuse(caller, NotAttempted::not_leader(id, leader));
         };
@@ -486,7 +489,7 @@ impl Shard {
         match body {
             // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
             PeerMessage::Replica(message::Message::ReadIndex(request)) => {
-                if let Some(replica) = self.replicas.get(id) {
+                if let Some(replica) = self.replicas.get_placed(id) {
                     replica.raft.answer_read_index(from, request, cx);
                 }
             }
@@ -528,7 +531,7 @@ impl Shard {
             PeerMessage::Txn(TxnMessage { source, message }) => {
                 _ = self.receive_letter(from, id, &source, &message.letter(), cx);
             }
-            PeerMessage::Replica(message) => match (self.replicas.mark_ready(id), message) {
+            PeerMessage::Replica(message) => match (self.replicas.mark_placed_ready(id), message) {
                 (Some(replica), message) => {
                     replica.receive(from, message, &mut self.maintenance.permits, cx)
                 }
@@ -540,7 +543,7 @@ impl Shard {
                 (None, _) => {}
             },
             PeerMessage::Transfer(message) => {
-                if let Some(replica) = self.replicas.mark_ready(id) {
+                if let Some(replica) = self.replicas.mark_placed_ready(id) {
                     replica.receive_transfer(from, message, &mut self.throttle, cx);
                 }
             }
@@ -558,6 +561,10 @@ impl Shard {
             PeerMessage::NumberingAnswer(version) => {
                 self.with_replica(group, |it| it.confirm_numbering(version))
             }
+            PeerMessage::VoucherQuestion(entry) => {
+                self.with_replica(group, |it| it.answer_voucher_question(from, entry, cx))
+            }
+            PeerMessage::Voucher(entry) => self.note_voucher(from, id, entry, cx),
             PeerMessage::Share(share, groups) => self.admission.hear_share(share, groups, cx),
             PeerMessage::Elected { term } if !cx.holds(group) => {
                 cx.effects.push(Effect::LeaderElsewhere { group: id, leader: from, term });
@@ -665,6 +672,7 @@ impl Shard {
                     cache_share.is_some_and(|it| replica.raft.bytes_in_memory() > it);
                 replica.raft.tick(is_over_share, cx);
                 replica.load /= 2;
+                replica.ask_for_vouchers(cx);
             }
             replica.tick(cx) || is_due
         });
@@ -679,49 +687,39 @@ impl Shard {
         cx.state.read_budget = ReadBudget::new(limit, held);
     }
 
-    /// Opens and discards replicas to match the cluster map.
+    /// Opens and gives up replicas to match the cluster map.
     fn follow_map(&mut self, cx: &mut Context) {
         for id in 0..cx.state.map.placements.len() as u32 {
             self.open_or_discard(RaftGroupId(id), cx);
         }
     }
 
-    /// Opens the Raft group if it has come to this node, and discards it if it has left.
+    /// Opens the Raft group if it has come to this node, and has it [depart](departure) if it has left.
     fn open_or_discard(&mut self, id: RaftGroupId, cx: &mut Context) {
-        let recovered = self.recovered.remove(&id);
-        match (cx.holds(id.into()), self.replicas.slot(id)) {
-            (_, RaftGroupSlot::Elsewhere(_)) | (true, RaftGroupSlot::Present(_)) => {}
+        let (recovered, is_held) = (self.recovered.remove(&id), cx.holds(id.into()));
+        match (is_held, self.replicas.slot(id)) {
+            (_, RaftGroupSlot::Elsewhere(_)) => return,
+            (true, RaftGroupSlot::Present(_)) => self.replicas.visit(id, RaftGroupReplica::stay),
+            (false, RaftGroupSlot::Present(_)) => {}
             // A checkpoint write that is under way must be answered before the Raft group is opened
             // again.
             (true, RaftGroupSlot::Vacant) if self.closing.contains(&id) => {}
-            (true, RaftGroupSlot::Vacant) => {
+            (false, RaftGroupSlot::Vacant) if recovered.is_none() => {}
+            // The map may be from before the Raft group came here.
+            (false, RaftGroupSlot::Vacant) if cx.state.disk.may_have_lost_map => {
+                rare!("a damaged node kept a partition that its map lacked");
+                self.recovered.extend(recovered.map(|it| (id, it)));
+            }
+            (_, RaftGroupSlot::Vacant) => {
                 let mut recovered =
                     recovered.unwrap_or_else(|| RecoveredRaftGroup::empty(id, cx.state));
                 recovered.finish_replay(cx.state, cx.effects);
                 self.replicas.insert(Box::new(RaftGroupReplica::new(recovered, cx)));
             }
-            (false, RaftGroupSlot::Vacant) if recovered.is_none() => {}
-            // The map may be from before the Raft group came here, and ours may be its last copy.
-            (false, RaftGroupSlot::Vacant) if cx.state.disk.may_have_lost_map => {
-                rare!("a damaged node kept a partition that its map lacked");
-                self.recovered.extend(recovered.map(|it| (id, it)));
-            }
-            (false, _) => self.discard(id, cx),
         }
-    }
-
-    fn discard(&mut self, id: RaftGroupId, cx: &mut Context) {
-        rare!("a replica was discarded");
-        if let Some(replica) = self.replicas.remove(id, RaftGroupSlot::Vacant) {
-            if replica.checkpoints.is_busy() {
-                self.closing.insert(id);
-            }
-            replica.close(cx);
+        if !is_held {
+            self.depart(id, cx);
         }
-        cx.state.wal.append(id.into(), &WalRecord::Discard);
-        cx.effects.extend(Effect::discard(id, cx.state.map.layout()));
-        cx.send_to_shards(&LocalMessage::Leaderless(id));
-        cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: Term(0) });
     }
 
     /// Acts on the group's replica, if this shard has one, and marks it as ready.

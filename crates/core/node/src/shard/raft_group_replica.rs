@@ -8,6 +8,7 @@ use super::applier::Applier;
 use super::backup_log::BackupLog;
 use super::checkpoint_scheduler::CheckpointScheduler;
 use super::checkpoints::CheckpointPermits;
+use super::departure::Departure;
 use super::leader_state::BUSY;
 use super::leadership::Leadership;
 use super::rebuild::RebuildRecord;
@@ -40,6 +41,9 @@ pub(super) struct RaftGroupReplica {
     /// The last snapshot that we were offered and had no memory for.
     oversized_snapshot: Option<LogIndex>,
     pub rebuild: RebuildRecord,
+    pub departure: Option<Box<Departure>>,
+    /// The group's founders, by the map with which the replica was opened.
+    pub founders: Vec<NodeId>,
     /// The end of the log when probation ended. An earlier process may have applied any entry up to
     /// there, so nothing is kept for a Cut among them.
     recovered_to: LogIndex,
@@ -87,6 +91,8 @@ impl RaftGroupReplica {
             backlog_base: None,
             oversized_snapshot: None,
             rebuild: RebuildRecord::default(),
+            departure: None,
+            founders: cx.state.map.placements[id.0 as usize].founders.clone(),
             is_writing_empty_checkpoint: false,
             leadership: Leadership::default(),
             scanner: Box::default(),
@@ -152,11 +158,11 @@ impl RaftGroupReplica {
         }
     }
 
-    /// The Raft group, ready for a peer's message. One that has diverged takes none.
+    /// The Raft group, ready for a peer's message. One that has diverged or departed takes none.
     #[inline]
     pub fn listening_raft(&mut self) -> Option<&mut RaftGroup> {
         self.raft.set_state_log_id(self.applier.last_applied());
-        Some(&mut self.raft).filter(|raft| !raft.has_diverged())
+        Some(&mut self.raft).filter(|raft| !raft.has_diverged() && self.departure.is_none())
     }
 
     /// Whether there is room for `bytes` of entries from a leader with this commit index. If so, takes it.

@@ -53,6 +53,19 @@ impl ReplicaTable {
         self.replicas.iter().map(|replica| &**replica)
     }
 
+    /// The replicas that have not [departed](super::departure).
+    pub fn placed(&self) -> impl Iterator<Item = &RaftGroupReplica> {
+        self.iter().filter(|it| it.departure.is_none())
+    }
+
+    pub fn get_placed(&self, id: RaftGroupId) -> Option<&RaftGroupReplica> {
+        self.get(id).filter(|it| it.departure.is_none())
+    }
+
+    pub fn mark_placed_ready(&mut self, id: RaftGroupId) -> Option<&mut RaftGroupReplica> {
+        self.mark_ready(id).filter(|it| it.departure.is_none())
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut RaftGroupReplica> {
         self.replicas.iter_mut().map(|replica| &mut **replica)
     }

@@ -203,6 +203,11 @@ impl WorkerDriver {
                 envelope.set_holder_epochs(|node| self.peers.fence.of(node));
                 out.send(to, envelope);
             }
+            Effect::SendUnlessEventsAreMissing { to, envelope } => {
+                if !node.events.misses_events(|it| node.group_of(it) == envelope.group()) {
+                    out.send(to, envelope);
+                }
+            }
             Effect::SendRun { to, run } => out.send_run(to, &run),
             Effect::SendLocal { to, envelope } if envelope.is_routine() => {
                 node.inbox(to).post_routine(Input::Local(envelope));

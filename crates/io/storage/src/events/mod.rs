@@ -426,12 +426,14 @@ impl EventStore {
     pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
         for log in self.changed_logs() {
-            let in_holes: u64 =
-                log.unaccepted(log.missing()).iter().map(|hole| hole.end.0 - hole.start.0).sum();
-            *missing.entry(log.id.partition).or_default() +=
-                in_holes + log.unsynced_backfill.load(SeqCst) + *log.unsaved_skips.lock();
+            *missing.entry(log.id.partition).or_default() += log.missing_count();
         }
         missing
+    }
+
+    /// Whether any of these partitions has [missing events](Self::missing_events).
+    pub fn misses_events(&self, is_wanted: impl Fn(PartitionId) -> bool) -> bool {
+        self.changed_logs().iter().any(|log| is_wanted(log.id.partition) && log.missing_count() > 0)
     }
 
     /// Backfills the start of a hole with record batches from a peer, as far as their checksums and

@@ -145,6 +145,13 @@ impl PartitionLog {
             && self.segment_list.lock().is_settled(start)
     }
 
+    /// See [`super::EventStore::missing_events`].
+    pub fn missing_count(&self) -> u64 {
+        let in_holes: u64 =
+            self.unaccepted(self.missing()).iter().map(|it| it.end.0 - it.start.0).sum();
+        in_holes + self.unsynced_backfill.load(SeqCst) + *self.unsaved_skips.lock()
+    }
+
     /// Runs a truncation, which voids the holes that were found before its end. A backfill that is
     /// already writing finishes first.
     pub fn truncating<T>(&self, truncate: impl FnOnce() -> T) -> T {

@@ -506,6 +506,12 @@ impl Cluster {
                     self.post(host, worker, Input::Peer { from: to, envelope });
                 }
                 Effect::Send { to, envelope } => self.send(host, worker, to, envelope),
+                Effect::SendUnlessEventsAreMissing { to, envelope } => {
+                    let (events, map) = (&process.events, &process.map);
+                    if !events.misses_events(|it| map.group_of(it) == envelope.group()) {
+                        self.send(host, worker, to, envelope);
+                    }
+                }
                 // Each envelope of a run meets its own fate.
                 Effect::SendRun { to, run } => {
                     let sends = run.decoded().map(|envelope| Effect::Send { to, envelope });

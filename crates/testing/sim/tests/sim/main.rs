@@ -25,6 +25,7 @@ mod clocks_unmeasured;
 mod cloned_disk;
 mod contention;
 mod damaged_log;
+mod discards;
 mod dormant_groups;
 mod early_expiries;
 mod ended_forwards;

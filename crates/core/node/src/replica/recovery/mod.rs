@@ -23,9 +23,9 @@ use self::probation::Probation;
 use self::rebuild::Rebuild;
 pub(crate) use self::salvage::Salvage;
 pub(crate) use self::trust::AWAY_TICKS;
-use super::LogStorage;
+use super::{LogStorage, RaftGroup};
 use crate::context::Context;
-use crate::record::{EpochGap, LogId, TermHistory};
+use crate::record::{EpochGap, LogId, TermHistory, epoch};
 
 /// How far a replica has shown that it keeps its promises.
 pub(super) struct Recovery {
@@ -47,6 +47,8 @@ pub(super) struct Recovery {
     rebuild: Option<Rebuild>,
     /// What lay beyond damage in the WAL. It is kept until probation ends.
     salvage: Salvage,
+    /// See [`RaftGroup::set_departed`].
+    has_departed: bool,
 }
 
 impl Recovery {
@@ -69,6 +71,7 @@ impl Recovery {
             is_restored: group != GroupId::Control && log.is_restored(),
             rebuild: None,
             salvage: Salvage::default(),
+            has_departed: false,
         }
     }
 
@@ -92,8 +95,32 @@ impl Recovery {
         self.probation.is_none() && self.diverged.is_none() && self.rebuild.is_none()
     }
 
+    pub fn has_departed(&self) -> bool {
+        self.has_departed
+    }
+
     /// Records that voters have been removed while our log had this `end`.
     pub fn note_removal(&mut self, end: LogId) {
         self.last_before_removal = end;
+    }
+}
+
+impl RaftGroup {
+    /// A replica that the map no longer places here neither leads, nor ends a probation or a rebuild.
+    pub fn set_departed(&mut self, has_departed: bool) {
+        self.recovery.has_departed = has_departed;
+        if has_departed {
+            self.recovery.rebuild = None;
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+    }
+
+    /// Whether our disk has this committed entry, or else an operator has had the group go on without it.
+    pub fn supersedes(&self, entry: LogId) -> bool {
+        let history = &self.raft.store().term_history;
+        let ours = epoch(self.committed_log_id(self.applied_index()).term);
+        !self.is_restoring()
+            && !self.has_diverged()
+            && (history.contains(entry) || ours >= epoch(entry.term).max(1))
     }
 }

@@ -61,7 +61,7 @@ impl RaftGroup {
     pub fn begin_rebuild(&mut self, order: RebuildOrder, cx: &Context) -> bool {
         let is_current = order.term == self.term() && order.is_for(&cx.state.map);
         let is_led = self.leader().is_some() && !self.leads_without_quorum(cx);
-        if !is_current || is_led || self.has_diverged() {
+        if !is_current || is_led || self.has_diverged() || self.recovery.has_departed() {
             return false;
         }
         if let Some(rebuild) = &mut self.recovery.rebuild {
