@@ -12,14 +12,14 @@ use crate::RaftGroupState;
 /// A group that holds a million elections also enters the next epoch, though it has lost nothing.
 const EPOCH_SHIFT: u32 = 20;
 
-/// How many [`EpochStart`]s a Raft group keeps. Each has an offset for every stream.
-const STARTS_MAX: usize = 4;
+/// How many [`EpochStart`]s a Raft group keeps. Each has an offset for every stream, and an epoch has two.
+const STARTS_MAX: usize = 32;
 
 /// Where a Raft group stood when its log entered a new epoch. Any history that has the same entry
 /// has the same events before these offsets.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct EpochStart {
-    /// The term and the index of the last entry before the epoch.
+    /// The term and the index of the last entry before the epoch, or of an earlier one.
     pub after: (Term, LogIndex),
     pub next_offsets: EndOffsets,
 }
@@ -38,6 +38,21 @@ impl RaftGroupState {
 
     pub fn set_former_history(&mut self, history: Vec<u8>) {
         self.former_history = history;
+    }
+
+    /// Call it before the first entry that is applied in a term of a later epoch. That may be the uncommitted
+    /// end of a trusted log, which no other history need have. All before it was committed in its own epoch.
+    /// Replicas may do this at different entries.
+    pub fn note_committed_in_epoch(&mut self) {
+        if self.epoch_starts.last().is_none_or(|it| epoch(it.after.0) < epoch(self.term)) {
+            self.note_epoch_start();
+        }
+    }
+
+    /// A start whose entry was committed in epoch 0, and so is in the history of every replica that has been in no other.
+    pub fn committed_in_first_epoch(&self) -> Option<&EpochStart> {
+        let [first, second, ..] = &self.epoch_starts[..] else { return None };
+        (epoch(second.after.0) == 0).then_some(first)
     }
 
     pub(crate) fn note_epoch_start(&mut self) {

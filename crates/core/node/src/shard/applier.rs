@@ -34,6 +34,9 @@ pub(super) struct Applier {
     /// See [`Self::adopt_epoch`].
     adopted: Option<Term>,
     is_epoch_unnamed: bool,
+    /// Whether the state was found behind its log, on a disk that has been in no epoch but the first. The
+    /// store may then have far more than the state knows of.
+    pub has_first_epoch_events: bool,
     /// The term in which the state was last given its term history.
     recorded_term: Term,
     publishing: PublishingLogs,
@@ -50,6 +53,7 @@ impl Applier {
             truncated_epoch: 0,
             adopted: None,
             is_epoch_unnamed: false,
+            has_first_epoch_events: false,
             recorded_term: Term(0),
             publishing: PublishingLogs::default(),
         }
@@ -104,6 +108,10 @@ impl Applier {
             }
             if self.adopted.take().is_some() || self.has_former_events() {
                 self.announce_epoch(self.state.term(), effects);
+            }
+            if self.current_epoch.max(epoch(entry.term())) > epoch(self.state.term()) {
+                self.state.note_committed_in_epoch();
+                self.has_first_epoch_events = false;
             }
             if self.current_epoch > self.truncated_epoch.max(epoch(entry.term())) {
                 self.truncated_epoch = self.current_epoch;
@@ -186,7 +194,8 @@ impl Applier {
     }
 
     pub fn replace_with_empty(&mut self, empty: RaftGroupState) {
-        *self = Self { current_epoch: self.current_epoch, ..Self::new(empty) };
+        let Self { current_epoch, has_first_epoch_events, .. } = *self;
+        *self = Self { current_epoch, has_first_epoch_events, ..Self::new(empty) };
     }
 
     /// Drops the backlog up to `index`.

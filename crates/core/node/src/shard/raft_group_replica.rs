@@ -1,7 +1,7 @@
 //! One Raft group on one node: its Raft log, its state, and its leader state while it leads.
 
 use kore_model::{EventsChange, Instant, LogIndex, NodeId, RaftGroupId};
-use kore_partition::{ApplyOutput, RaftGroupState};
+use kore_partition::{ApplyOutput, RaftGroupState, epoch};
 
 use super::RecoveredRaftGroup;
 use super::applier::Applier;
@@ -23,7 +23,7 @@ use crate::message::{self, FastAppend};
 use crate::record::LogId;
 use crate::replica::{CommittedEntries, RAFT_TICK, RaftGroup};
 use crate::state::LogFill;
-use crate::{Effect, LocalReplicaStatus};
+use crate::{DiskState, Effect, LocalReplicaStatus};
 
 /// This node's replica of one Raft group.
 pub(super) struct RaftGroupReplica {
@@ -77,6 +77,9 @@ impl RaftGroupReplica {
         if applier.backlog.back().is_some_and(|last| last.index() > raft.applied_index()) {
             applier.drop_backlog_through(LogIndex::MAX);
         }
+        let is_sound = cx.state.config.disk == DiskState::Intact && !cx.state.disk.is_old();
+        applier.has_first_epoch_events =
+            is_sound && epoch(raft.term()) == 0 && applier.gap(raft.applied_index()).is_some();
         Self {
             recovered_to: raft.log_end().index,
             tear_reports: TearReports::default(),

@@ -8,6 +8,8 @@
 //!   the leader's log has every entry, it has every event too, and the first entry drops them all.
 //! - It starts over again for a leader that lacks one of those entries. So no other history's event
 //!   takes the place of one that the checkpoint names.
+//! - A replica whose checkpoint is lost cannot name its events' entries. If it has only ever been in epoch 0,
+//!   it keeps those that the snapshot shows to have been committed in that epoch.
 //! - A replica that is leaving the group gets the offsets with the leader's history, even if it is
 //!   starting over.
 
@@ -53,13 +55,16 @@ impl Applier {
     /// Drops the stored events that may not be in the history of a snapshot that is to be installed.
     pub fn prepare_for(&mut self, snapshot: &mut RaftGroupState, effects: &mut Vec<Effect>) {
         snapshot.set_former_history(self.state.former_history().into());
-        if !self.has_former_events() {
+        let committed = snapshot.committed_in_first_epoch().filter(|_| self.has_first_epoch_events);
+        let committed = committed.filter(|it| it.after.1 > self.state.index());
+        if !self.has_former_events() && committed.is_none() {
             return self.enter_term(snapshot.term(), effects);
         }
         // The leader may have committed nothing since the gap, and then all of its snapshot is shared.
         let whole = (Self::last_applied_of(snapshot), snapshot.next_offsets());
         let starts = snapshot.epoch_starts().iter().map(|it| (last_entry(it), &it.next_offsets));
         let shared = starts.chain([whole]).rfind(|&(entry, _)| self.has_applied(entry));
+        let shared = shared.or(committed.map(|it| (last_entry(it), &it.next_offsets)));
         let mut ends = shared.map(|(_, ends)| ends.clone()).unwrap_or_default();
         ends.retain(|log, _| snapshot.next_offsets().contains_key(log));
         if !ends.is_empty() {

@@ -39,6 +39,7 @@ mod idle_writes;
 mod lagging;
 mod large_cluster;
 mod large_reads;
+mod last_copy;
 mod late_resolves;
 mod late_votes;
 mod leadership_transfer;
