@@ -327,7 +327,7 @@ fn may_be_listed(list: &ObjectList, name: &ObjectName) -> bool {
 ///
 /// An object of a later epoch is of a history that this replica has not heard of, and may have any
 /// offsets. One of an earlier epoch stays until it has expired, because an operator may yet go back
-/// to the history that lists it.
+/// to the history that lists it. So does any with events that are neither here nor in a listed object.
 fn garbage(
     cx: &LogContext,
     term: Term,
@@ -337,10 +337,13 @@ fn garbage(
     // A hold that is taken after this begins no earlier than this start offset.
     let start = cx.with_objects(ObjectList::start);
     let held_from = cx.events.objects_held_from(cx.log.stream, cx.log.partition);
+    let lost = cx.events.lost(cx.log.stream, cx.log.partition);
     let is_garbage = |name: &ObjectName| {
         cx.with_objects(|list| {
             let is_kept = list.from(name.first).next().is_some_and(|it| *name == it.into());
-            let is_rival = name.first_term == ours && !may_be_listed(list, name);
+            let may_be_last_copy = lost.iter().any(|it| it.start < name.end && name.first < it.end);
+            let is_rival =
+                name.first_term == ours && !may_be_listed(list, name) && !may_be_last_copy;
             let is_needless = match name.end <= list.start() {
                 true => name.end <= start.min(held_from),
                 false => is_rival,

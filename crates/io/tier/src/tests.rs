@@ -200,6 +200,18 @@ fn an_object_is_deleted_only_if_it_can_never_be_listed() {
 }
 
 #[test]
+fn an_unlisted_object_stays_while_it_may_have_the_last_copy_of_events() {
+    let mut replica = Replica::with((0..10).chain(14..40), 4000);
+    replica.work(SOON);
+    let (&first, new) = replica.store.first_key_value().unwrap();
+    let of_deposed_leader = ObjectName { first: Offset(10), end: Offset(20), ..first };
+    replica.store.insert(of_deposed_leader, new.clone());
+    replica.events.delete_before(STREAM, PARTITION, Offset(10));
+    replica.work(SOON);
+    assert_eq!(replica.stored()[..2], [(10, 20), (14, 24)]);
+}
+
+#[test]
 fn a_leader_deletes_its_own_upload_as_soon_as_a_rival_is_listed() {
     let mut replica = Replica::with(0..15, 4000);
     replica.work(SOON);

@@ -214,6 +214,11 @@ impl EventStore {
         self.directory.tier.with(log_id(stream, partition), read)
     }
 
+    /// The ranges that are neither here nor in a listed object that the store has.
+    pub fn lost(&self, stream: StreamId, partition: PartitionId) -> Vec<Range<Offset>> {
+        self.find(stream, partition).map(|log| log.lost()).unwrap_or_default()
+    }
+
     /// How many events are [missing](Self::missing_events), though they are in no hole.
     pub fn unverified_events(&self) -> u64 {
         let count =
