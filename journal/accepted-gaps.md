@@ -29,7 +29,7 @@ It reads, and does not go by its list of segments, because a restart forgets dam
 
 An object that is put back in the tier counts once the leader has read it back. At first only the leader's disk counted, which was [bug 6001](bugs/bug-6001-returned-object-stays-excused.md).
 
-One thing is left. Between the return and the leader's entry, a move does not wait for those events.
+Between the return and the leader's entry, [a move waits for those events](bugs/bug-9016-move-passes-returned-events.md) too.
 
 ## Compacted streams
 

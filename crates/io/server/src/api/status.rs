@@ -18,7 +18,9 @@ impl Api {
         // Read this after the statuses, so that a replica that has just finished restoring has its
         // holes counted.
         let mut missing = BTreeMap::new();
-        for (partition, count) in node.events.missing_events() {
+        let gaps = self.fanout.awaited_gaps().into_iter();
+        let gaps = gaps.map(|it| (it.partition, it.offsets.end.0 - it.offsets.start.0));
+        for (partition, count) in gaps.chain(node.events.missing_events()) {
             *missing.entry(node.layout.group_of(partition)).or_default() += count;
         }
         let transfers: Vec<_> = statuses.iter().map(|status| status.transfer_stats).collect();

@@ -4,14 +4,17 @@
 //! damaged segment. The backfill keeps no state: the event store knows its holes, so after a
 //! restart the backfill continues from what is on disk. See `journal/catch-up.md`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kore_model::{Invalid, NotAttempted, Offset};
+use kore_control::{ClusterMap, Placement};
+use kore_model::{Invalid, NotAttempted, Offset, PartitionId, StreamId};
 use kore_storage::{Hole, ObjectList};
 use kore_wire::{Page, Start};
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -26,23 +29,57 @@ const PAGE_BYTES: usize = 1 << 20;
 /// The pause between two scans for holes.
 const SCAN_PERIOD: Duration = Duration::from_millis(250);
 
+/// The holes whose first events no replica gave in the last scan, each with its group's count of moves then.
+pub(super) type RefusedHoles = BTreeSet<(StreamId, PartitionId, Offset, u32)>;
+
+fn refusal(hole: &Hole, map: &ClusterMap) -> (StreamId, PartitionId, Offset, u32) {
+    let moves = map.placement(map.group_of(hole.partition)).map_or(0, |it| it.moves);
+    (hole.stream, hole.partition, hole.offsets.start, moves)
+}
+
 impl Fanout {
     /// Runs forever, and copies at most `bytes_per_second`, or what the budget for bulk bytes allows.
     pub async fn backfill(self: Arc<Self>, bytes_per_second: u64) {
         loop {
             let holes = self.off_thread(|node| node.events.holes()).await;
-            let fill = async |hole| _ = self.fill(hole, bytes_per_second).await;
+            let (map, refused) = (self.node.view.map(), Mutex::new(RefusedHoles::new()));
+            let fill = async |mut hole: Hole| {
+                if self.fill(&mut hole, bytes_per_second).await.is_none()
+                    && self.have_all_answered(hole.partition)
+                {
+                    refused.lock().insert(refusal(&hole, &map));
+                }
+            };
             stream::iter(holes).for_each_concurrent(HOLES_AT_ONCE, fill).await;
+            *self.refused_holes.lock() = refused.into_inner();
             sleep(SCAN_PERIOD).await;
         }
     }
 
-    /// Fills one hole, page by page. Returns `None` if it can get no further for now.
-    async fn fill(&self, mut hole: Hole, bytes_per_second: u64) -> Option<()> {
-        let mut cursor = ReadCursor::at_hole(&self.node.view.map(), &hole)?;
+    /// The accepted gaps that a move to this node must wait for, since a leaving replica may have their events.
+    pub fn awaited_gaps(&self) -> Vec<Hole> {
+        let map = self.node.view.map();
+        let is_arriving =
+            |it: &Placement| !it.leaving.is_empty() && it.replicas.contains(&self.node.id);
+        if !map.placements.iter().any(is_arriving) {
+            return Vec::new();
+        }
+        let (mut holes, refused) = (self.node.events.holes(), self.refused_holes.lock());
+        holes.retain(|it| {
+            let gaps = self.node.events.accepted_gaps(it.stream, it.partition);
+            is_arriving(map.placement_of(it.partition))
+                && gaps.iter().any(|gap| gap.contains(&it.offsets.start))
+                && !refused.contains(&refusal(it, &map))
+        });
+        holes
+    }
+
+    /// Fills one hole, page by page. Returns `None` if no replica gave its next event.
+    async fn fill(&self, hole: &mut Hole, bytes_per_second: u64) -> Option<()> {
+        let mut cursor = ReadCursor::at_hole(&self.node.view.map(), hole)?;
         // The last free space on the disk is kept for the write-ahead log.
         let is_full = || self.node.is_disk_full.load(Relaxed) || self.gauges.read().at_disk_limit;
-        while !hole.offsets.is_empty() && !is_full() && !self.leaves_to_tier(&hole) {
+        while !hole.offsets.is_empty() && !is_full() && !self.leaves_to_tier(hole) {
             let (start, began) = (hole.offsets.start, Instant::now());
             cursor.at = Start::Offset(start);
             // Try the local disk first, because most of a damaged segment can still be read.
@@ -57,16 +94,17 @@ impl Fanout {
                     let pause = Duration::from_secs_f64(
                         (HOLES_AT_ONCE * batches.len()) as f64 / rate as f64,
                     );
+                    let mut rest = hole.clone();
                     let write = move |node: &Node| {
-                        is_disk_full_or_halt(node.events.fill(&mut hole, batches));
-                        hole
+                        is_disk_full_or_halt(node.events.fill(&mut rest, batches));
+                        rest
                     };
-                    hole = self.off_thread(write).await;
+                    *hole = self.off_thread(write).await;
                     self.gauges.has_backfilled.fetch_or(hole.offsets.start > start, Relaxed);
                     sleep_until(began + pause).await;
                 }
                 Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) => {
-                    self.skip_dropped(&cursor, &mut hole, first).await.ok()?;
+                    self.skip_dropped(&cursor, hole, first).await.ok()?;
                 }
                 Err(_) => {}
             }

@@ -70,6 +70,7 @@ pub struct Fanout {
     /// The connections that relayed tails may open.
     relay_connections: FairPool,
     unresponsive_peers: UnresponsivePeers,
+    refused_holes: Mutex<backfill::RefusedHoles>,
     reader_placement: Mutex<ReaderPlacement>,
     pub rings: RelayRings,
 }
@@ -95,6 +96,7 @@ impl Fanout {
             leader_ends: LeaderEnds::default(),
             relay_connections: FairPool::new(DescriptorLimit::of_process().for_relays()),
             unresponsive_peers: UnresponsivePeers::default(),
+            refused_holes: Mutex::default(),
             reader_placement: Mutex::default(),
         })
     }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::select_ok;
-use kore_model::{Invalid, NodeId, NotAttempted, Offset, Timestamp};
+use kore_model::{Invalid, NodeId, NotAttempted, Offset, PartitionId, Timestamp};
 use kore_storage::ObjectList;
 use kore_wire::{Fetch, Page, Start};
 use parking_lot::Mutex;
@@ -157,6 +157,14 @@ impl Fanout {
             Some((first, asked)) => Invalid::OffsetDropped { asked, first }.into(),
             None => self.unreadable(cursor),
         })
+    }
+
+    /// Whether no holder of the partition has lately failed to answer, but those that the map has as silent.
+    pub(super) fn have_all_answered(&self, partition: PartitionId) -> bool {
+        let (map, unresponsive) = (self.node.view.map(), self.unresponsive_peers.0.lock());
+        let mut holders =
+            map.placement(map.group_of(partition)).into_iter().flat_map(|it| it.holders());
+        holders.all(|it| map.is_silent(it) || !unresponsive.contains_key(&it))
     }
 
     fn fetch_for_peer(&self, cursor: &ReadCursor, max_bytes: usize) -> Fetch {

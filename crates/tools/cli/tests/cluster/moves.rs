@@ -1,11 +1,15 @@
 //! While all of a partition's replicas are new, and still copy its old events, clients get the answers
 //! that they got before.
 
+use std::fs;
+
 use kore_client::{Error, Fetch, Page, Start};
 use kore_control::NodeState;
 use kore_local::Options;
 use kore_model::{Invalid, NodeId, NotAttempted, Offset, StreamPartition, Timestamp};
 
+use crate::history::segments;
+use crate::support::command::backup_dir;
 use crate::support::{Kore, STREAM, noise, until};
 
 const EVENTS: u64 = 200;
@@ -73,4 +77,36 @@ async fn a_full_stream_stays_full_during_a_move() {
     .await;
     until("it is full on the new replicas", async || is_refused(&kore).await).await;
     assert!(kore.replica(3, 0).await.missing_events > EVENTS / 2, "the move went too far");
+}
+
+#[tokio::test]
+async fn a_move_waits_for_events_that_have_returned_into_an_accepted_gap() {
+    let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=4MiB".into()];
+    let mut kore = Kore::start_with(Options { partitions: 1, flags, ..Kore::options(3) }).await;
+    for _ in 0..EVENTS {
+        kore.client.append(STREAM, kore_model::Event::new("k", noise(EVENT_BYTES))).await.unwrap();
+    }
+    // A backup has every replica write a checkpoint, so no log brings the events back.
+    let backups = backup_dir();
+    kore.run(&format!("backup create {}", backups.path().display())).text();
+    (0..3).for_each(|node| _ = kore.nodes.stop(node));
+    let saved =
+        Vec::from_iter(segments(&kore, 2).into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    (0..3).flat_map(|node| segments(&kore, node)).for_each(|it| fs::remove_file(it).unwrap());
+    crate::backup::start(&mut kore.nodes);
+    until("the gap is accepted", async || {
+        let listed = kore.run(&format!("stream gaps {STREAM} --accept --yes --json"));
+        listed.code == 0 && listed.json()["accepted"][0]["from"] == 0
+    })
+    .await;
+    kore.nodes.add().unwrap();
+    kore.run("cluster status --wait 60s").text();
+
+    kore.nodes.stop(2);
+    saved.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    kore.nodes.restart(2).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    kore.run("cluster drain 3").text();
+    kore.nodes.kill(2);
+    assert_eq!(kore.values(0).await.len() as u64, EVENTS);
 }
