@@ -106,6 +106,28 @@ impl EventSizes {
         self.0.iter().any(|it| it.end > start && it.bytes == 0)
     }
 
+    /// The uncounted offsets from `start` on.
+    pub fn uncounted(&self, start: Offset) -> impl Iterator<Item = Range<Offset>> {
+        let firsts = std::iter::once(start).chain(self.0.iter().map(move |it| it.end.max(start)));
+        let ranges = firsts.zip(&self.0).filter(|(first, it)| it.bytes == 0 && *first < it.end);
+        ranges.map(|(first, it)| first..it.end)
+    }
+
+    /// These sizes, with `bytes` for some offsets that are all in one uncounted range. The first range begins at `start`.
+    pub fn recounted(&self, start: Offset, offsets: Range<Offset>, bytes: u64) -> Option<Self> {
+        let around =
+            self.uncounted(start).find(|it| it.start <= offsets.start && offsets.end <= it.end);
+        let around = around.filter(|_| !offsets.is_empty() && bytes > 0)?;
+        let at = self.0.partition_point(|it| it.end < around.end);
+        let new = [
+            (around.start < offsets.start).then(|| SizedRange::uncounted(offsets.start)),
+            Some(SizedRange { end: offsets.end, bytes }),
+            (offsets.end < around.end).then(|| SizedRange::uncounted(around.end)),
+        ];
+        let (before, after) = (self.0[..at].iter().copied(), self.0[at + 1..].iter().copied());
+        Some(before.chain(new.into_iter().flatten()).chain(after).collect())
+    }
+
     /// The ranges that end after `offset`.
     pub fn after(&self, offset: Offset) -> Self {
         Self(self.0[self.0.partition_point(|it| it.end <= offset)..].into())

@@ -47,6 +47,8 @@ pub enum TierChange {
     Evict(Offset),
     /// The leader has read these events of an accepted gap, so they are no longer given up.
     Regain { from: Offset, end: Offset },
+    /// Some replica has these events as first stored, and they take so much. That is logged if they are uncounted.
+    Recount { from: Offset, end: Offset, bytes: u64 },
 }
 
 /// What a replica tells its node's event store about one partition's record.

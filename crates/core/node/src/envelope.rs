@@ -82,6 +82,8 @@ pub(crate) enum PeerMessage {
     VoucherQuestion(LogId),
     /// It has.
     Voucher(LogId),
+    /// A follower's [`kore_model::TierChange::Recount`], for the leader of this term to propose.
+    Recount(Term, Box<kore_model::TierCommand>),
 }
 
 kore_partition::codec_enums! {

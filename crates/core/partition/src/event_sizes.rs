@@ -1,5 +1,7 @@
 //! Stores each stream partition's [`EventSizes`], as a row of a table that no client can name.
 
+use std::ops::Range;
+
 use kore_model::{EventLogId, EventSizes, Offset, TableId, Version};
 
 use crate::table::RowRef;
@@ -33,6 +35,19 @@ impl RaftGroupState {
             self.put_sizes(log, &logged);
             logged
         })
+    }
+
+    /// Applies a [`kore_model::TierChange::Recount`]. Returns the new sizes, unless it is refused.
+    pub(crate) fn recount(
+        &mut self,
+        log: EventLogId,
+        offsets: Range<Offset>,
+        bytes: u64,
+    ) -> Option<EventSizes> {
+        let start = self.start_offset(log).unwrap_or_default();
+        let logged = self.logged_sizes(log)?.recounted(start, offsets, bytes)?.after(start);
+        self.put_sizes(log, &logged);
+        Some(logged)
     }
 
     pub(crate) fn forget_sizes(&mut self, log: EventLogId) {

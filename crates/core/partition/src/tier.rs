@@ -99,6 +99,10 @@ impl RaftGroupState {
                 let logged = self.log_sizes(log, from, &sizes);
                 logged.map(|it| TierUpdate::Measured(log.stream, it.into()))
             }
+            TierChange::Recount { from, end, bytes } => {
+                let logged = self.recount(log, from..end, bytes);
+                logged.map(|it| TierUpdate::Measured(log.stream, it.into()))
+            }
             TierChange::Regain { from, end } => self.regain(log, from..end),
             TierChange::Evict(to) => {
                 (self.covered(log).is_some() && Some(to) > self.evicted_to(log)).then(|| {

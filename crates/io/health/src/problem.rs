@@ -378,8 +378,8 @@ impl Display for Problem {
             }
             ProblemCause::UncountedEvents { stream, is_compacted: false } => write!(
                 f,
-                "The stream `{stream}` has events that its --retention-bytes does not count, as after \
-                 an upgrade.\n  They stay until newer events fill that limit. Leave room for both, or \
+                "The stream `{stream}` has events that its --retention-bytes does not count, because no \
+                 replica has them as first stored.\n  They stay until newer events fill that limit. Leave room for both, or \
                  delete them: see `kore stream trim`."
             ),
             ProblemCause::UncountedEvents { stream, is_compacted: true } => write!(

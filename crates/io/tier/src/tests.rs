@@ -117,6 +117,7 @@ impl Replica {
                 gaps.retain(|it| !it.is_empty());
                 self.events.update_tier(PARTITION, &TierUpdate::Accepted(STREAM, gaps))
             }
+            TierChange::Recount { .. } => unreachable!("the leader has measured all that it has"),
             TierChange::Evict(to) => {
                 self.events.update_tier(PARTITION, &TierUpdate::Evicted(STREAM, to))
             }

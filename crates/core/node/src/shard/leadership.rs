@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_commit::{BatchPlan, HeldReads, Message};
-use kore_model::{Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Term, TierCommand};
+use kore_model::{
+    Instant, NodeId, NotAttempted, PartitionId, RaftGroupId, Term, TierChange, TierCommand,
+};
 use kore_partition::{RaftGroupCommand, TimeBounds};
 
 use super::leader_state::{BUSY, LeaderState};
@@ -283,9 +285,18 @@ impl RaftGroupReplica {
     }
 
     /// Proposes the command if we lead in `term`.
-    pub fn propose_for_tier(&mut self, term: Term, command: Box<TierCommand>, cx: &Context) {
-        if let Some(leader_state) = self.leadership.state.as_mut().filter(|it| it.term == term) {
-            leader_state.propose(RaftGroupCommand::Tier(command), cx);
+    pub fn propose_for_tier(&mut self, term: Term, command: Box<TierCommand>, cx: &mut Context) {
+        let is_recount = matches!(command.change, TierChange::Recount { .. });
+        let (ours, state) = (self.raft.term(), &self.applier.state);
+        if let Some(leader_state) = &mut self.leadership.state {
+            if leader_state.term == term {
+                leader_state.propose(RaftGroupCommand::Tier(command), cx);
+            }
+        } else if let Some(leader) = self.raft.leader().filter(|&it| is_recount && it != cx.id())
+            // Our events are then those of the leader's history.
+            && state.term() == ours
+        {
+            cx.send(leader, state.id().into(), PeerMessage::Recount(ours, command));
         }
     }
 

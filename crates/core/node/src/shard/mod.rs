@@ -561,6 +561,11 @@ impl Shard {
             PeerMessage::NumberingAnswer(version) => {
                 self.with_replica(group, |it| it.confirm_numbering(version))
             }
+            PeerMessage::Recount(term, command)
+                if cx.state.map.group_of(command.log.partition) == group =>
+            {
+                self.with_replica(group, |it| it.propose_for_tier(term, command, cx))
+            }
             PeerMessage::VoucherQuestion(entry) => {
                 self.with_replica(group, |it| it.answer_voucher_question(from, entry, cx))
             }

@@ -540,6 +540,7 @@ impl SystemWorker {
             | PeerMessage::NumberingAnswer(_)
             | PeerMessage::VoucherQuestion(_)
             | PeerMessage::Voucher(_)
+            | PeerMessage::Recount(..)
             | PeerMessage::Txn(_)
             | PeerMessage::Transfer(_) => {}
         }

@@ -4,16 +4,20 @@
 //! - An event is measured once, and only in a segment that has it [as first stored](SegmentOrigin::Log).
 //! - Any other event is *uncounted*, since a copy may take far more than its original did: one in a copy, in
 //!   an earlier release's segment, in a hole, or only in the tier. That can only make a stream keep more.
+//!   It is counted later, if another replica has it as first stored.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use kore_model::{EventSizes, Offset, PartitionId, Retention, SizedRange, StreamId, TierChange};
 
 use super::EventStore;
 use super::file_name::SegmentOrigin;
+use super::hold::overlaps_any;
 use super::partition_log::PartitionLog;
 use super::segment::EventSegment;
 use crate::Result;
+use crate::error::unless_full;
 
 /// A stream with no limit is measured once it has grown by this part, within the two bounds. That spares
 /// the log a command for each flush.
@@ -55,6 +59,36 @@ impl PartitionLog {
             true => (known.followed_by(&new), Some(TierChange::Measure(from, new))),
             false => (known, None),
         })
+    }
+
+    /// The command that counts the first uncounted events that this replica has as first stored. A leader that
+    /// had only copies of them has logged them so.
+    pub fn recount(&self) -> Result<Option<TierChange>> {
+        let uncounted = self.with_objects(|it| Vec::from_iter(it.sizes().uncounted(it.start())));
+        for offsets in uncounted {
+            if overlaps_any(&self.tail.lock().unwritten_offsets(), offsets.clone()) {
+                unless_full(self.write_tail())?;
+            }
+            let is_original = |it: &&Arc<EventSegment>| {
+                it.file_id.origin() == SegmentOrigin::Log
+                    && it.summary.compacted.is_none()
+                    && overlaps_any(std::slice::from_ref(&offsets), it.offsets())
+            };
+            let read = |it: &EventSegment| {
+                let from = it.file_id.first.max(offsets.start);
+                Ok((from, it.sizes_from(&*self.directory.disk, from)?))
+            };
+            let Some((from, sizes)) =
+                self.read_segment(|it| it.intact().find(is_original), read)?
+            else {
+                continue;
+            };
+            // An extent that reaches past the range counts as nothing, since nothing says what its parts take.
+            let end = sizes.last().map_or(from, |it| it.end.min(offsets.end));
+            let bytes: u64 = sizes.iter().filter(|it| it.end <= end).map(|it| it.bytes).sum();
+            return Ok(Some(TierChange::Recount { from, end, bytes: bytes.max(1) }));
+        }
+        Ok(None)
     }
 
     /// The sizes of the events from `from` on. It stops at any that are only in memory.

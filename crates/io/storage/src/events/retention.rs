@@ -39,7 +39,7 @@ pub struct StoreTime {
 }
 
 /// The events that had expired at one moment, by the settings that it was given.
-/// Each command must be proposed in its term, or not at all.
+/// Each command must be proposed in its term, or not at all. A [`TierChange::Recount`] holds in any.
 #[derive(Debug, Default)]
 pub struct RetentionPlan {
     expiries: Vec<(Term, TierCommand)>,
@@ -91,10 +91,16 @@ impl EventStore {
             let Some(limits @ StreamLimits { retention, .. }) = limits(stream) else { continue };
             let cutoff = self.cutoff(partition, retention.age, now);
             log.prepare_for(retention, cutoff)?;
+            let (id, count) =
+                (EventLogId { stream, partition }, plan.expiries.len() + plan.reports.len());
+            if count < COMMANDS_MAX
+                && let Some(change) = log.recount()?
+            {
+                plan.reports.push((term.unwrap_or_default(), TierCommand { log: id, change }));
+                self.directory.streams.note_change(stream);
+            }
             let Some(term) = term else { continue };
-            let count = plan.expiries.len() + plan.reports.len();
             if count < COMMANDS_MAX {
-                let id = EventLogId { stream, partition };
                 let command = |change| (term, TierCommand { log: id, change });
                 let (sizes, measured) = log.measure(limits)?;
                 let noted_to =

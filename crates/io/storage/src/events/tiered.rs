@@ -94,7 +94,10 @@ impl EventStore {
             TierUpdate::Added(stream, new) => self.change_list(id(stream), |it| it.add(**new)),
             TierUpdate::Saved(stream, all) => self.change_list(id(stream), |it| it.set_saved(all)),
             TierUpdate::Measured(stream, logged) => {
-                self.change_list(id(stream), |it| it.sizes = (**logged).clone())
+                self.change_list(id(stream), |it| it.sizes = (**logged).clone());
+                if logged.has_uncounted(Offset(0)) {
+                    self.directory.streams.note_change(*stream);
+                }
             }
             TierUpdate::Evicted(stream, to) => {
                 self.change_list(id(stream), |it| it.evicted_to = Some(*to))

@@ -550,3 +550,23 @@ fn a_leader_logs_the_expiry_of_events_that_an_earlier_release_deleted_only_here(
     assert_eq!([0, 1000, 1099].map(expiries_at), [[], [], []]);
     assert_eq!(expiries_at(1101), [TierChange::Expire(Offset(20))]);
 }
+
+#[test]
+fn a_follower_counts_the_events_of_which_its_leader_had_only_copies() {
+    let follower = Replica::new(true);
+    follower.write(0..200, true);
+    let leader = follower.copy();
+    leader.lead(LIMITED);
+    follower.hear(leader.logged());
+    assert!(leader.is_named(LIMITED));
+
+    let limits = |_| Some(LIMITED.into());
+    let plan = follower.store.plan_retention(StoreTime::default(), limits, |_, _| false);
+    let reports = plan.unwrap().take_reports();
+    let [(_, command)] = &reports[..] else { panic!("{reports:?}") };
+    let TierChange::Recount { from, end, bytes } = command.change else { panic!("{command:?}") };
+    leader.hear(leader.logged().recounted(Offset(0), from..end, bytes).unwrap());
+    assert!(!leader.is_named(LIMITED));
+    assert_eq!(leader.logged().bytes(), follower.store.stored_bytes(STREAM, FIRST));
+    assert_eq!(leader.logged().recounted(Offset(0), from..end, bytes), None);
+}

@@ -110,3 +110,30 @@ async fn a_move_waits_for_events_that_have_returned_into_an_accepted_gap() {
     kore.nodes.kill(2);
     assert_eq!(kore.values(0).await.len() as u64, EVENTS);
 }
+
+#[tokio::test]
+async fn a_leader_that_has_only_copies_of_some_events_gets_their_sizes_from_a_follower() {
+    let flags = vec!["--log-size=1MiB".into()];
+    let mut kore = Kore::start_with(Options { partitions: 1, flags, ..Kore::options(3) }).await;
+    kore.client.append(STREAM, kore.event_on(0, "unmeasured")).await.unwrap();
+    // So small a stream with no limit is not measured.
+    for _ in 0..40 {
+        kore.client.put(kore.key_on(0, "filler"), vec![0; 100_000]).await.unwrap();
+    }
+    kore.nodes.wipe(0).unwrap();
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    kore.settle_leaders().await;
+    kore.run(&format!("stream alter {STREAM} --retention-bytes 1MiB")).text();
+    for _ in 0..30 {
+        kore.client.append(STREAM, kore_model::Event::new("k", noise(10_000))).await.unwrap();
+    }
+    let mut quiet = 0;
+    until("the status has long named no stream", async || {
+        let is_named = kore.run("cluster status").stdout.contains("does not count");
+        quiet = if is_named { 0 } else { quiet + 1 };
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        quiet > 15
+    })
+    .await;
+}
