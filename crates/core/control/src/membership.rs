@@ -98,7 +98,8 @@ impl ClusterMap {
     }
 
     /// Retires the member at the new member's address, and gives the new one its replicas. A disk
-    /// that was a member before gets its old node ID back, since its logs belong to that node.
+    /// that was a member before gets its old node ID back, since its logs belong to that node. A drain or
+    /// a removal goes on.
     pub(crate) fn replace(
         &mut self,
         member: ClusterMember,
@@ -113,8 +114,10 @@ impl ClusterMap {
         let Some(old) = self.node_at(&member.address).filter(|_| members == self.ring) else {
             return Err(Invalid::Malformed("the members have changed meanwhile".into()));
         };
+        let inherits = self.cluster_version >= ClusterVersion::INHERITED_DRAINS;
+        let state = if inherits { self.members[&old].state } else { NodeState::Active };
         let member = self.members.entry(new).or_insert(member);
-        (member.state, member.silent_since) = (NodeState::Active, None);
+        (member.state, member.silent_since) = (state, None);
         let forgets = self.forgets_replaced_voters();
         for placement in self.placements.iter_mut().chain([&mut self.control]) {
             if forgets {

@@ -63,6 +63,8 @@ impl ClusterVersion {
     pub const STORED_ORIGIN: Self = Self(9);
     /// A change says when it was first sent. None of the earlier ones did.
     const DATED_CHANGES: Self = Self(9);
+    /// The replacement of a node that is draining or being removed is so too.
+    pub(crate) const INHERITED_DRAINS: Self = Self(9);
 
     /// The version that this build writes.
     pub fn latest() -> Self {

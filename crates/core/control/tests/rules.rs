@@ -410,3 +410,14 @@ fn an_upgrade_assumes_nothing_of_where_an_earlier_release_put_keys() {
     let new = hashed(&mut map, "new");
     assert_eq!([old, new].map(|it| map.catalog.knows_places_of(it, b"key")), [false, true]);
 }
+
+#[test]
+fn a_removal_goes_on_when_the_nodes_disk_is_replaced() {
+    let mut map = cluster(4);
+    let (node, state) = (NodeId(2), NodeState::Removing);
+    apply(&mut map, MetadataChange::SetNodeState { node, state }).unwrap();
+    let (address, members) = (map.members[&node].address.clone(), map.ring.clone());
+    let replace = MetadataChange::Replace { disk: DiskId(9), address, rack: "".into(), members };
+    apply(&mut map, replace).unwrap();
+    assert_eq!(map.members[&NodeId(5)].state, state);
+}

@@ -48,17 +48,29 @@ impl Target {
         client: &Client,
         output: Output,
     ) -> Result<(), Failure> {
-        let node = find(&*client.describe().await?, &self.node)?;
-        client.set_node_state(node, state).await.map_err(failure)?;
-        let held = |map: &ClusterMap| map.groups().filter(|(_, it)| it.is_held_by(node)).count();
+        let map = client.describe().await?;
+        let node = find(&map, &self.node)?;
+        if state != NodeState::Removing || !map.is_retired(node) || map.is_replaced(node) {
+            client.set_node_state(node, state).await.map_err(failure)?;
+        }
+        // If the node's disk is replaced meanwhile, its successor goes on with the move.
+        let at_its_place = |map: &ClusterMap| {
+            let successor = map.nodes().find(|(_, it)| it.address == map.members[&node].address);
+            successor.filter(|_| map.is_replaced(node)).map_or(node, |(id, _)| id)
+        };
+        let held = |map: &ClusterMap| {
+            let node = at_its_place(map);
+            map.groups().filter(|(_, it)| it.is_held_by(node)).count()
+        };
         if !self.no_wait && state != NodeState::Active {
             let left = |map: &ClusterMap| {
                 let is_done = state == NodeState::Draining && held(map) == 0;
-                (map.members[&node].state == state && !is_done).then(|| held(map))
+                (map.members[&at_its_place(map)].state == state && !is_done).then(|| held(map))
             };
             watch(client, left).await;
         }
         let map = client.map();
+        let node = at_its_place(&map);
         let state = map.members[&node].state;
         Ok(output.print(&Changed { node, state, replicas: held(&map) })?)
     }

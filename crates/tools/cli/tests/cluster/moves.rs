@@ -137,3 +137,12 @@ async fn a_leader_that_has_only_copies_of_some_events_gets_their_sizes_from_a_fo
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_removal_that_has_ended_can_be_repeated() {
+    let mut kore = Kore::start(4).await;
+    kore.nodes.kill(3);
+    for _ in 0..2 {
+        assert!(kore.run("cluster remove 4").text().contains("node 4 is removed"));
+    }
+}
