@@ -218,11 +218,22 @@ fn a_backlog_does_not_pin_the_log_of_a_node_that_is_short_of_disk() -> Judgement
 fn a_backlog_that_counted_towards_commits_is_never_dropped() -> Judgement {
     let mut story = Story::shaped(Shape { backlog_bytes: 0, ..Story::shape(1) }, 0)?;
     let Story { leader, b, c, .. } = story;
+    let checkpoints = |story: &Story| {
+        let files = story.world.cluster[b].disk.files().into_iter();
+        Vec::from_iter(files.filter(|(path, _)| path.starts_with("checkpoints/00000")))
+    };
     story.write(ROWS)?;
-    story.world.run_for(A_MOMENT)?;
+    story.world.run_for(10 * A_MOMENT)?;
+    let older = checkpoints(&story);
+    while checkpoints(&story) == older {
+        story.write(1)?;
+    }
+    story.world.run_for(10 * A_MOMENT)?;
+    let fresh = checkpoints(&story);
     story.keep_entries_from(c);
     story.write(2)?;
     story.world.run_for(A_MOMENT)?;
+    assert_eq!(checkpoints(&story), fresh, "no checkpoint has fallen due");
     story.world.cluster.kill(b);
     story.world.cluster[b].disk.delete("checkpoints/00000.checkpoint");
     story.world.cluster.start(b);
