@@ -80,7 +80,7 @@ pub(super) enum Due {
     Timer,
     Alarm(usize),
     Submit(usize, Box<Input<CallId>>),
-    AtNode(Route, Incarnation, ClientRequest),
+    AtNode(Route, Incarnation, Box<ClientRequest>),
     AtClient(Route, Box<Input<CallId>>),
     Groups(Box<GroupDue>),
 }
@@ -196,7 +196,9 @@ impl World {
                 }
             }
             Due::Submit(client, input) => self.dispatch(client, *input),
-            Due::AtNode(route, incarnation, question) => self.receive(route, incarnation, question),
+            Due::AtNode(route, incarnation, question) => {
+                self.receive(route, incarnation, *question)
+            }
             Due::AtClient(route, input) => {
                 if self.clients.connection(route).is_some() {
                     if matches!(*input, Input::Broken(_) | Input::Unreachable(_)) {
@@ -323,7 +325,7 @@ impl World {
         let route = self.connect(client, node);
         let (from, to) = (Endpoint::Client(client), self.cluster.host_of(node).into());
         if let Some((arrival, far_end)) = self.carry(route, from, to) {
-            self.clients.schedule.at(arrival, Due::AtNode(route, far_end, question));
+            self.clients.schedule.at(arrival, Due::AtNode(route, far_end, question.into()));
         }
     }
 
@@ -421,7 +423,7 @@ impl World {
             ClientRequest::Describe { .. } if process.is_paused => {
                 self.clients
                     .schedule
-                    .after(DESCRIBE_RETRY_PERIOD, Due::AtNode(route, incarnation, question));
+                    .after(DESCRIBE_RETRY_PERIOD, Due::AtNode(route, incarnation, question.into()));
             }
             ClientRequest::Describe { known_version } => {
                 let description =
