@@ -55,6 +55,7 @@ pub struct Driver {
     input: tokio::sync::Mutex<ChildStdin>,
     waiting: Arc<Waiting>,
     last_tag: AtomicU64,
+    started: Instant,
     is_patient: bool,
     repeats: AtomicU64,
 }
@@ -123,6 +124,7 @@ impl Driver {
             input,
             waiting,
             last_tag: 0.into(),
+            started: Instant::now(),
             is_patient: false,
             repeats: 0.into(),
         };
@@ -187,6 +189,15 @@ impl Driver {
     /// Returns the user and system time that the driver has used.
     pub fn cpu_time(&self) -> Result<Duration> {
         cpu_time(self.pid()?)
+    }
+
+    /// The largest share of the driver's life for which one of its threads has waited for a core.
+    pub fn starved_share(&self) -> Result<f64> {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid()?))?.flatten();
+        // A thread may end meanwhile.
+        let stats = threads.flat_map(|it| std::fs::read_to_string(it.path().join("schedstat")));
+        let waits = stats.filter_map(|it| it.split(' ').nth(1)?.parse().ok());
+        Ok(Duration::from_nanos(waits.max().unwrap_or(0)).div_duration_f64(self.started.elapsed()))
     }
 
     pub fn pid(&self) -> Result<u32> {

@@ -170,7 +170,7 @@ impl Args {
         cluster.check()?;
         let report = kore_check::check(&History::merge(vec![records])?)?;
         println!("{report}");
-        let pauses = self.judge_pauses(&recording);
+        let pauses = self.judge_pauses(&recording, &drivers);
         ensure!(report.is_clean(), "the history in {} breaks Kore's promises", self.out.display());
         let kore_check::Tally { committed, repeated, saves, .. } = report.tally;
         ensure!(committed.min(repeated).min(saves) > 0, "the load was too light to prove anything");
@@ -215,7 +215,7 @@ impl Args {
         readers::audit(recording, drivers, admin).await.context("the final reads")
     }
 
-    fn judge_pauses(&self, recording: &Recording) -> Result<()> {
+    fn judge_pauses(&self, recording: &Recording, drivers: &Drivers) -> Result<()> {
         println!(
             "\nThe longest pause in ms, from a call to its result, or from a commit to its delivery:"
         );
@@ -230,9 +230,11 @@ impl Args {
         }
         let busy_pauses = self.libraries.iter().map(|it| recording.pause(&it.name, Role::Writer));
         let election = busy_pauses.min().unwrap_or_default();
-        let excused = (3 * election).min(2 * longest[0].1).min(PAUSE_CEILING);
-        let limit = if self.strict { PAUSE_LIMIT } else { PAUSE_LIMIT.max(excused) };
-        for (name, pause) in longest {
+        let usual = PAUSE_LIMIT.max((3 * election).min(2 * longest[0].1));
+        for ((name, pause), driver) in longest.into_iter().zip(&drivers.busy) {
+            // A busy machine does not starve all libraries alike, and only the time that one could run counts.
+            let excused = usual.div_f64(1.0 - driver.starved_share()?.min(0.9)).min(PAUSE_CEILING);
+            let limit = if self.strict { PAUSE_LIMIT } else { excused };
             ensure!(pause <= limit, "{name} paused for {pause:.2?}, and the limit is {limit:.2?}");
             if pause > PAUSE_LIMIT {
                 println!("warning: {name} paused for over a second");
