@@ -1,5 +1,7 @@
 //! What follows from a chosen ID's being kept for its time, no shorter and no longer.
 
+mod random;
+
 use std::time::Duration;
 
 use bytes::Bytes;
