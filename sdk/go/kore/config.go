@@ -22,7 +22,8 @@ type Config struct {
 	CAFile string
 	// TLS has any other settings of TLS. If it has RootCAs, they take the place of CAFile.
 	TLS *tls.Config
-	// TokenFile names the file of the token to log in with, which needs TLS. It is read like CAFile.
+	// TokenFile names the file of the token to log in with, which needs TLS. It is read like CAFile,
+	// but a token of another user than the first is ignored.
 	TokenFile string
 	// Token is a fixed token, which takes the place of TokenFile.
 	Token string

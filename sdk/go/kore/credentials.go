@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,8 +20,8 @@ type credentials struct {
 	token func() string
 }
 
-// tokenForm finds a token in the wrong place, so that no error repeats it.
-var tokenForm = regexp.MustCompile(`^\s*kore_\S+_[0-9a-f]{64}\s*$`)
+// tokenForm finds a token's user. It also finds a token in the wrong place, so that no error repeats it.
+var tokenForm = regexp.MustCompile(`^\s*kore_(\S+)_[0-9a-f]{64}\s*$`)
 
 func (c *Config) loadCredentials() (loaded credentials, err error) {
 	settings, token := c.TLS, strings.TrimSpace(c.Token)
@@ -46,7 +47,7 @@ func (c *Config) loadCredentials() (loaded credentials, err error) {
 		}
 	}
 	if c.TokenFile != "" && token == "" {
-		loaded.token, err = follow(c.TokenFile, parseToken)
+		loaded.token, err = follow(c.TokenFile, parseTokensOfOneUser())
 	}
 	return loaded, err
 }
@@ -104,4 +105,26 @@ func parseToken(content []byte) (string, error) {
 		return token, nil
 	}
 	return "", errors.New("is empty")
+}
+
+// parseTokensOfOneUser takes only tokens of the first one's user. Each user has its own request IDs, so a
+// batch that was sent again as another would run again.
+func parseTokensOfOneUser() func([]byte) (string, error) {
+	var first string
+	return func(content []byte) (string, error) {
+		token, err := parseToken(content)
+		if err != nil {
+			return "", err
+		}
+		var user string
+		if parts := tokenForm.FindStringSubmatch(token); parts != nil {
+			user = parts[1]
+		}
+		if first != "" && user != first {
+			slog.Warn("kore: the token file has no token of this client's user: restart to change users", "user", first)
+			return "", errors.New("has another user's token")
+		}
+		first = user
+		return token, nil
+	}
 }

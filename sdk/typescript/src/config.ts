@@ -16,7 +16,10 @@ export interface Config {
   caFile: string;
   /** Fixed settings of TLS. They take the place of `KORE_CA`, and add to a `caFile` that is given. */
   tls: ConnectionOptions | false;
-  /** The file of the token to log in with. The default is `KORE_TOKEN_FILE`. It is read like `caFile`. */
+  /**
+   * The file of the token to log in with. The default is `KORE_TOKEN_FILE`. It is read like `caFile`, but a token of
+   * another user than the first is ignored.
+   */
   tokenFile: string;
   /** A fixed token, which takes the place of `tokenFile`. The default is `KORE_TOKEN`. */
   token: string;
@@ -33,13 +36,30 @@ export interface Settings extends Pick<Config, "servers" | "timeoutMs" | "onWarn
   token: () => string;
 }
 
+const TOKEN = /^kore_(\S+)_[0-9a-f]{64}$/;
+
+/**
+ * Passes only tokens of the first one's user. Each user has its own request IDs, so a batch that was sent again as
+ * another would run again.
+ */
+function tokensOfOneUser(onWarning: Config["onWarning"]): Pick<RegExp, "test"> {
+  let first: string | undefined;
+  const test = (text: string) => {
+    if (!text.trim()) return false;
+    const user = TOKEN.exec(text.trim())?.[1];
+    first ??= user;
+    if (user !== first) onWarning(`the token file has no token of ${first}`, "restart to change users");
+    return user === first;
+  };
+  return { test };
+}
+
 /**
  * It throws unless the file is sound now. Its function reads the file again at each call, and returns what that held
  * when it was last sound. A file that is being rewritten may be missing or empty.
  */
-function follow(name: string, sound: RegExp, expected: string): () => string {
-  if (/^kore_\S+_[0-9a-f]{64}$/.test(name.trim()))
-    throw new TypeError("the setting of a file holds a token, and not the name of a file");
+function follow(name: string, sound: Pick<RegExp, "test">, expected: string): () => string {
+  if (TOKEN.test(name.trim())) throw new TypeError("the setting of a file holds a token, and not the name of a file");
   const path = resolve(name);
   const read = () => {
     const text = readFileSync(path, "utf8");
@@ -71,7 +91,7 @@ export function withDefaults(given: Partial<Config>): Settings {
   } = given;
   if (!Array.isArray(servers) || !servers.length)
     throw new TypeError("servers must be an array with at least one host:port");
-  const currentToken = tokenFile && !token ? follow(tokenFile, /\S/, "token") : () => token ?? "";
+  const currentToken = tokenFile && !token ? follow(tokenFile, tokensOfOneUser(onWarning), "token") : () => token ?? "";
   const ca = caFile && follow(caFile, /-----END [A-Z0-9 ]*CERTIFICATE-----/, "certificate");
   if ((token || tokenFile) && !tls && !ca)
     throw new TypeError("a token is never sent without TLS, so set caFile or KORE_CA");

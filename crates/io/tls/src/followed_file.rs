@@ -7,21 +7,26 @@ use parking_lot::Mutex;
 
 use crate::{Error, read};
 
+type Parse<T> = dyn Fn(&[u8], &Path) -> Result<T, Error> + Send + Sync;
+
 /// What a file held when it was last sound. A file that is being rewritten may be missing or empty.
 /// Only a regular file is read again: a pipe would be empty, or block.
 pub struct FollowedFile<T> {
     path: PathBuf,
-    parse: fn(&[u8], &Path) -> Result<T, Error>,
+    parse: Box<Parse<T>>,
     last: Mutex<(Vec<u8>, T)>,
 }
 
 impl<T: Clone> FollowedFile<T> {
     /// Fails unless the file is sound now.
-    pub fn open(path: &Path, parse: fn(&[u8], &Path) -> Result<T, Error>) -> Result<Self, Error> {
+    pub fn open(
+        path: &Path,
+        parse: impl Fn(&[u8], &Path) -> Result<T, Error> + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
         let bytes = read(path)?;
         let value = parse(&bytes, path)?;
         let path = std::path::absolute(path).map_err(|error| Error::new(path, error))?;
-        Ok(Self { path, parse, last: Mutex::new((bytes, value)) })
+        Ok(Self { path, parse: Box::new(parse), last: Mutex::new((bytes, value)) })
     }
 
     pub fn current(&self) -> T {

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from ._credentials import FollowedFile, is_read_once, read_token, trust_file
+from ._credentials import FollowedFile, TokenReader, is_read_once, read_token, trust_file
 from ._errors import KoreError
 from ._values import Duration, Start
 
@@ -24,7 +24,7 @@ class Config:
     tls: ssl.SSLContext | None = None
     """Fixed settings of TLS, which take the place of `ca_file`."""
     token_file: str | os.PathLike[str] | None = None
-    """The file of the token to log in with. It is read like `ca_file`."""
+    """The file of the token to log in with. It is read like `ca_file`, but another user's token is ignored."""
     token: str = field(default="", repr=False)
     """A fixed token, which takes the place of `token_file`."""
     timeout: Duration = 5.0
@@ -40,7 +40,7 @@ class Config:
             if is_read_once(self.token_file):
                 object.__setattr__(self, "token", read_token(Path(self.token_file)))
             else:
-                object.__setattr__(self, "_token", FollowedFile(self.token_file, read_token))
+                object.__setattr__(self, "_token", FollowedFile(self.token_file, TokenReader()))
         if self.ca_file and self.tls is None:
             if is_read_once(self.ca_file):
                 object.__setattr__(self, "tls", trust_file(self.ca_file))

@@ -1,5 +1,6 @@
 //! The token and the certificate authority are replaced under running clients, by the steps of
 //! `docs/security.md`. No call may fail, and no tail or group member may end or miss an event.
+//! Another user's token must not be taken.
 
 use std::cell::Cell;
 use std::fs;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use kore_client::{Client, UserChange};
-use kore_control::Token;
+use kore_control::{Grant, Quotas, Token};
 use kore_local::{Cluster, Options};
 use kore_model::Retention;
 use kore_sdk_tests::messages::{Done, Op, Polled, Receipt};
@@ -19,7 +20,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::cases::until;
-use super::{ORDERS, PARTITIONS, prepare};
+use super::{ORDERS, PARTITIONS, now_ms, prepare};
 use crate::driver::{Access, Driver, GivenToken, Library};
 
 /// The user's token, in the file that the drivers are given.
@@ -83,7 +84,44 @@ pub async fn run(kore: &Path, libraries: &[Library]) -> Result<()> {
     let (_, mut cluster) =
         tokio::try_join!(try_join_all(working), rotating).context("while credentials rotate")?;
     println!("every library goes on while its token and its authority are replaced");
+    offer_another_user(&drivers, &admin, &mut token).await.context("with another user's token")?;
+    println!("no library sends a batch again as another user");
     Ok(cluster.check()?)
+}
+
+/// The other user has every right that the batch needs, so only the library keeps it from running again.
+async fn offer_another_user(
+    drivers: &[Driver],
+    admin: &Client,
+    file: &mut TokenFile,
+) -> Result<()> {
+    let first_sent = now_ms();
+    let pay = async |driver: &Driver| {
+        let name = format!("once.{}", driver.name);
+        let id = json!({"chosen": name, "keep_ms": 3_600_000, "first_sent_ms": first_sent});
+        let add =
+            json!({"kind": "add", "key": {"table": ORDERS, "key": name}, "delta": 1, "floor": 0});
+        let op = json!({"op": "commit", "batch": {"id": id, "writes": [add]}});
+        let reply = driver.ask::<Receipt>(serde_json::from_value(op)?).await?;
+        let is_once = reply.as_ref().map_or(true, |it| it.writes[0].sum == Some(1));
+        ensure!(is_once, "{} has paid twice", driver.name);
+        Ok(reply.is_ok())
+    };
+    let until_all = async |what: &str, is_paid: bool| {
+        let each = |it| until(what, async move || Ok(pay(it).await? == is_paid));
+        try_join_all(drivers.iter().map(each)).await
+    };
+    until_all("it has paid", true).await?;
+    let grants = Grant::parse(&format!("read,write:table:{ORDERS}"))?;
+    let (other, _) = admin.create_user("app_2", grants, Quotas::default()).await?;
+    fs::write(&file.path, other.expose())?;
+    admin.alter_user("app", UserChange::RevokeToken(file.token.hash().id())).await?;
+    for _ in 0..3 {
+        until_all("it is refused", false).await?;
+    }
+    (file.token, _) = admin.create_token("app").await?;
+    fs::write(&file.path, file.token.expose())?;
+    until_all("it has its outcome again", true).await.map(drop)
 }
 
 /// It leaves this task free, so that the load goes on.

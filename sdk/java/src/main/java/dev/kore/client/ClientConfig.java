@@ -1,7 +1,5 @@
 package dev.kore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -100,18 +98,13 @@ public final class ClientConfig {
     return this;
   }
 
-  /** Logs in with the token in a file. Each new connection reads it again. It needs TLS. */
+  /**
+   * Logs in with the token in a file. Each new connection reads it again, and ignores a token of
+   * another user than the first. It needs TLS.
+   */
   public ClientConfig tokenFile(Path file) {
-    token = new FollowedFile<>(file, content -> tokenIn(file, content));
+    token = new FollowedFile<>(file, new TokenReader(file));
     return this;
-  }
-
-  private static String tokenIn(Path file, byte[] content) {
-    String token = new String(content, UTF_8).strip();
-    if (token.isEmpty()) {
-      throw new IllegalArgumentException(file + " is empty");
-    }
-    return token;
   }
 
   /** Bounds each call, with its retries. The default is 5 seconds. */

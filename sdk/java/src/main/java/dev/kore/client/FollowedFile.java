@@ -21,7 +21,7 @@ final class FollowedFile<T> implements Supplier<T> {
 
   /** It throws unless the file is sound now. {@code parse} throws IllegalArgumentException. */
   FollowedFile(Path path, Function<byte[], T> parse) {
-    if (path.toString().strip().matches("kore_\\S+_[0-9a-f]{64}")) {
+    if (TokenReader.FORM.matcher(path.toString().strip()).matches()) {
       throw new IllegalArgumentException("a token was given in place of its file");
     }
     this.path = path;
