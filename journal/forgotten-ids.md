@@ -14,7 +14,7 @@ and [9207](bugs/bug-9207-wrong-date-refuses-for-a-year.md) and [9208](bugs/bug-9
 [`model.rs`](../crates/core/partition/src/request_ids/model.rs) drives one group's real `RequestIds` with up to 100 random steps: four names and four times to keep, true, slow and fast callers, replays, cancels, inspections,
 stops, clocks that are accepted an hour or a year wrong, orders, and an upgrade with dated and undated rows. Each answer is checked against all earlier ones.
 The old rule is kept for old logs, so a test runs it too, and requires six kinds of fault from it. The new rule passes 20,000 histories with an upgrade, and 20,000 without.
-Each part of it has a [mutant](../xtask/mutants/late_retries.toml).
+Each part of it has a [mutant](../xtask/mutants/late_retries.toml). The model catches every one that gives a wrong answer. It missed three that only refuse too much or too soon, which have unit tests.
 
 ## The choices
 

@@ -88,9 +88,8 @@ mod tests {
     fn ids_that_were_given_up_are_not_joined_to_those_that_have_ended() {
         let mut forgotten = ForgottenIds::default();
         forgotten.add(DateRange::of(START, 1000 * HOUR), START);
-        for at in (0..200).map(|it| START + it * HOUR) {
-            forgotten.add(DateRange::of(at, HOUR), at + 2 * HOUR);
-            assert!(!forgotten.contains(&DateRange::of(at, 24 * HOUR)));
-        }
+        let sent = Vec::from_iter((0..200).map(|it| START + it * HOUR));
+        sent.iter().for_each(|&at| forgotten.add(DateRange::of(at, HOUR), at + 2 * HOUR));
+        assert!(sent.iter().all(|&at| !forgotten.contains(&DateRange::of(at, 500 * HOUR))));
     }
 }

@@ -664,7 +664,21 @@ mod tests {
         let ahead = chosen(0, 9 * 3_600_000, hour);
         assert_eq!(send(&mut ids, ahead, 1000), None);
         ids.forget(ForgetOrder { what: Forget::Ids, kept_longer_than: 2 * hour }, Timestamp(2000));
-        assert_eq!(send(&mut ids, ahead, 200_000), replay());
+        for now in [200_000, 10 * 3_600_000] {
+            assert_eq!(send(&mut ids, ahead, now), replay());
+        }
+    }
+
+    #[test]
+    fn a_fast_clocks_id_that_is_given_up_refuses_no_new_id_of_its_date() {
+        let (mut ids, long, ahead) = (RequestIds::new(KEEP), 100_000 * KEEP, 8 * 3_600_000);
+        assert_eq!(send(&mut ids, chosen(0, ahead, long), 1000), None);
+        ids.forget(ForgetOrder { what: Forget::Ids, kept_longer_than: long / 2 }, Timestamp(2000));
+        assert_eq!(send(&mut ids, chosen(1, ahead, long), ahead), None);
+        assert_eq!(
+            send(&mut ids, chosen(0, ahead, long), ahead + 200_000),
+            Some(Duplicate::TooOld)
+        );
     }
 
     #[test]

@@ -74,6 +74,8 @@ enum Fault {
     RanAgainWithoutKeep,
     /// The same, for an ID that was stored with no date.
     InheritedRanAgain,
+    /// An ID ran past its time.
+    RanLate,
     /// An ID got two different outcomes.
     AnothersOutcome,
     /// An ID was refused within its time, though no operator had done anything.
@@ -289,6 +291,7 @@ impl World {
             None if is_from_future => Ok(()),
             None if known.is_undated => Err(Fault::InheritedRanAgain),
             None if known.is_answered => Err(Fault::RanAgain),
+            None if first_sent.moved(keep) < self.now => Err(Fault::RanLate),
             None if keep == UNSTATED && alike.iter().any(|it| it.has_run) => {
                 Err(Fault::RanAgainWithoutKeep)
             }
