@@ -8,6 +8,7 @@ use kore_tls::MaybeTlsStream;
 use kore_wire::{detour, framed, login, pushes};
 
 use super::ClientAcceptor;
+use crate::os::pauses::Waking;
 use crate::security::{PendingLogin, Principal, Protocol};
 use crate::shared::client_connection::ClientConnection;
 use crate::shared::inbox::InboxMessage;
@@ -15,7 +16,7 @@ use crate::shared::inbox::InboxMessage;
 /// A connection that is on its way to the gRPC server's runtime, with whether its descriptor is one of
 /// those that clients may have.
 pub(super) type AcceptedSocket =
-    (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin, bool);
+    (MaybeTlsStream<mio::net::TcpStream>, (SocketAddr, Waking), PendingLogin, bool);
 
 /// The first bytes of the protocols that log in once for a whole connection.
 const FRAMED: [u8; 3] = [framed::MAGIC[0], pushes::MAGIC[0], detour::MAGIC[0]];
@@ -31,6 +32,7 @@ impl ClientAcceptor {
         from: SocketAddr,
         mut pending: PendingLogin,
         has_room: bool,
+        waking: Waking,
     ) -> io::Result<()> {
         if !has_room && (first_byte == login::MAGIC[0] || FRAMED.contains(&first_byte)) {
             return Ok(());
@@ -43,10 +45,10 @@ impl ClientAcceptor {
             (principal, first_byte) = (Some(user), next);
         }
         if !FRAMED.contains(&first_byte) {
-            _ = self.grpc.send((socket.into_mio()?, from, pending, has_room)).await;
+            _ = self.grpc.send((socket.into_mio()?, (from, waking), pending, has_room)).await;
             return Ok(());
         }
-        let Some(principal) = principal else {
+        let Some(principal) = principal.map(|it| it.connected_in(waking)) else {
             node.security.audit_refusal(from, Protocol::Framed, "the caller did not log in");
             return Err(ErrorKind::PermissionDenied.into());
         };
@@ -60,7 +62,11 @@ impl ClientAcceptor {
                 &self.api.memory,
             )));
         } else if first_byte == detour::MAGIC[0] {
-            self.api.runtime.spawn(self.detours.clone().serve(socket.into_mio()?, principal));
+            self.api.runtime.spawn(self.detours.clone().serve(
+                socket.into_mio()?,
+                principal,
+                waking,
+            ));
         } else {
             self.api
                 .runtime

@@ -24,6 +24,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
+use crate::os::pauses::Waking;
 use crate::os::sockets::DescriptorLimit;
 use crate::security::Principal;
 use crate::shared::inbox::BUSY;
@@ -66,6 +67,7 @@ impl ClientDetours {
         self: Arc<Self>,
         caller: MaybeTlsStream<mio::net::TcpStream>,
         principal: Principal,
+        waking: Waking,
     ) -> io::Result<()> {
         let mut caller = caller.into_tokio()?;
         let Request { to, nonce } = timeout(STEP_TIMEOUT, Request::read(&mut caller)).await??;
@@ -83,7 +85,7 @@ impl ClientDetours {
             biased;
             () = self.node.auth.revocation(&principal) => Ok(()),
             copied = copy(&mut responses, &mut to_client) => copied.map(drop),
-            copied = copy(&mut calls, &mut to_member) => copied.map(drop),
+            copied = waking.run(copy(&mut calls, &mut to_member)) => copied?.map(drop),
         }
     }
 

@@ -31,6 +31,7 @@ use tonic::server::NamedService;
 use tonic::transport::server::Connected;
 use tower::Service;
 
+use crate::os::pauses::Waking;
 use crate::os::sockets::SPARE_LIFETIME;
 use crate::security::{PendingLogin, PendingLogins, Principal, Protocol};
 use crate::shared::inbox::BUSY;
@@ -56,6 +57,7 @@ pub struct GrpcSocket {
 #[derive(Clone)]
 pub struct GrpcConnection {
     pub from: SocketAddr,
+    waking: Waking,
     node_key: Option<kore_control::NodeKey>,
     is_spare: bool,
     owner: Arc<ConnectionOwner>,
@@ -89,7 +91,7 @@ impl GrpcSocket {
     /// `reserve`, where the busiest address loses its oldest. A peer with a certificate needs no room.
     pub fn new(
         stream: MaybeTlsStream,
-        from: SocketAddr,
+        (from, waking): (SocketAddr, Waking),
         mut login: PendingLogin,
         has_room: bool,
         node: Arc<Node>,
@@ -108,7 +110,7 @@ impl GrpcSocket {
             memory: memory.clone(),
             waiting: Arc::default(),
         });
-        let connection = GrpcConnection { from, node_key, is_spare, owner: owner.clone() };
+        let connection = GrpcConnection { from, waking, node_key, is_spare, owner: owner.clone() };
         let expiry = async move {
             let principal = login.run(owner.principal.wait()).await;
             drop(login);
@@ -213,13 +215,16 @@ where
         self.inner.poll_ready(cx)
     }
 
-    fn call(&mut self, request: Request<Body>) -> S::Future {
+    fn call(&mut self, mut request: Request<Body>) -> S::Future {
         let is_spare = request.extensions().get::<GrpcConnection>().is_some_and(|it| it.is_spare);
         if is_spare && !is_for_operators(request.uri().path()) {
             return Box::pin(std::future::ready(
                 Ok(kore_wire::status::to_status(BUSY).into_http()),
             ));
         } else if !self.node.security.is_on() {
+            if let Some(&GrpcConnection { waking, .. }) = request.extensions().get() {
+                request.extensions_mut().insert(Principal::UNCHECKED.connected_in(waking));
+            }
             return self.inner.call(request);
         }
         let Self { node, mut inner } = self.clone();
@@ -233,7 +238,7 @@ where
                     node.auth.authorize_call(&principal, needed, head.uri.path())?;
                     node.auth.charge(&principal, 0)?;
                 }
-                Ok(principal)
+                Ok(principal.connected_in(connection.waking))
             };
             match principal.await {
                 Ok(principal) => _ = head.extensions.insert(principal),
@@ -271,6 +276,7 @@ impl AsyncRead for GrpcSocket {
         }
         let before = buffer.filled().len();
         let read = Pin::new(&mut this.stream).poll_read(cx, buffer);
+        this.connection.waking.check()?;
         this.anonymous_bytes += if is_anonymous { buffer.filled().len() - before } else { 0 };
         read
     }

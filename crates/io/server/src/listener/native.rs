@@ -21,6 +21,7 @@ use tracing::{debug, warn};
 
 use crate::api::ClientAcceptor;
 use crate::cluster::node_info::NodeInfo;
+use crate::os::pauses::{WakefulListener, Waking};
 use crate::os::sockets::{self, DescriptorLimit};
 use crate::peer::callers::CallerLog;
 use crate::peer::handshake::HelloResponse;
@@ -97,14 +98,15 @@ impl NativeListener {
     }
 
     pub async fn accept(self: Arc<Self>, tcp_listener: TcpListener) {
+        let mut listener = WakefulListener::new(tcp_listener);
         loop {
-            let (socket, caller) = sockets::accept_next(&tcp_listener).await;
+            let (socket, caller, waking) = listener.accept().await;
             if !self.descriptors.admits_peer(&socket) {
                 continue;
             }
             let native = self.clone();
             tokio::spawn(async move {
-                match native.serve_connection(socket, caller).await {
+                match native.serve_connection(socket, caller, waking).await {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         static LIMIT: LogLimit = LogLimit::new();
                         if let Some(skipped) = LIMIT.admit() {
@@ -120,7 +122,12 @@ impl NativeListener {
 
     /// Serves a peer, or hands a client over. A client that comes before the workers run is
     /// disconnected, so that it tries another node.
-    async fn serve_connection(&self, mut socket: TcpStream, from: SocketAddr) -> io::Result<()> {
+    async fn serve_connection(
+        &self,
+        mut socket: TcpStream,
+        from: SocketAddr,
+        waking: Waking,
+    ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let (mut pending, way) = self.begin_login(&mut socket, from).await?;
         let opened = pending.run(timeout(FIRST_BYTE_TIMEOUT, self.open_stream(socket, way))).await;
@@ -152,7 +159,7 @@ impl NativeListener {
         match self.running.get() {
             Some((_, clients)) => {
                 let has_room = self.descriptors.admits_client(socket.tcp())?;
-                let admitted = clients.admit(socket, first, from, pending, has_room).await;
+                let admitted = clients.admit(socket, first, from, pending, has_room, waking).await;
                 admitted.map_err(|it| self.security.audit_malformed(from, Protocol::Framed, it))
             }
             None => Ok(()),

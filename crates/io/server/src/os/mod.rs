@@ -6,6 +6,7 @@ pub mod generation;
 pub mod keepalives;
 pub mod machine;
 pub mod machine_id;
+pub mod pauses;
 pub mod poller;
 pub mod program;
 pub mod restart;

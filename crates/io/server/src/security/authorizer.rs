@@ -315,6 +315,10 @@ impl Authorizer {
         request: &Request,
         bytes: usize,
     ) -> Result<(), NotAttempted> {
+        // It may have been read before a long pause, and have no deadline yet.
+        if matches!(request, Request::Batch(it) if it.undated_keep().is_some()) {
+            principal.check_connection().map_err(|_| OUT_OF_TOUCH)?;
+        }
         match request {
             Request::Batch(it) if !it.offset_commits.is_empty() => {
                 self.charge_group_call(principal, bytes)

@@ -9,10 +9,11 @@ use kore_model::{Invalid, Name, NotAttempted};
 use serde::Serialize;
 
 use super::quota::{ConnectionPermit, QuotaUsage};
+use crate::os::pauses::Waking;
 
 /// An authenticated caller. It holds no rights, because those are looked up for each request.
 #[derive(Clone)]
-pub struct Principal(pub(super) Option<Arc<Login>>);
+pub struct Principal(pub(super) Option<Arc<Login>>, Option<Waking>);
 
 /// The protocol by which a caller came, for the audit log.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -58,11 +59,21 @@ impl Principal {
 
     /// Passes every check. It stands for any caller of a node without security, and for this node
     /// itself when it runs a request that is its own or that it has already checked.
-    pub const UNCHECKED: Self = Self(None);
+    pub const UNCHECKED: Self = Self(None, None);
 
     pub(super) fn new(identity: CallerIdentity, from: SocketAddr, protocol: Protocol) -> Self {
         let (connection, socket) = Default::default();
-        Self(Some(Arc::new(Login { identity, from, protocol, connection, socket })))
+        Self(Some(Arc::new(Login { identity, from, protocol, connection, socket })), None)
+    }
+
+    /// The same caller, on a connection that was accepted then.
+    pub fn connected_in(self, waking: Waking) -> Self {
+        Self(self.0, Some(waking))
+    }
+
+    /// Fails if its requests may have waited through a long pause of this node.
+    pub fn check_connection(&self) -> std::io::Result<()> {
+        self.1.map_or(Ok(()), Waking::check)
     }
 
     /// A caller that has shown a node's certificate.

@@ -1,5 +1,7 @@
 //! A batch is sent again after its chosen ID has been forgotten.
 
+mod woken_node;
+
 use std::time::{Duration, SystemTime};
 
 use kore_client::{CommitFailure, Inspection};

@@ -129,7 +129,10 @@ impl FramedServer {
                     submissions[api.node.worker_of(submission.job.group()).0].push(submission);
                 }
             };
-            let served = connection.write(std::iter::empty(), &api.node, outgoing, now);
+            // The deadlines count from `now`, and so cover a pause after this.
+            let served = connection.principal.check_connection();
+            let served = served
+                .and_then(|()| connection.write(std::iter::empty(), &api.node, outgoing, now));
             let served = served.and_then(|()| connection.read(incoming, now, begin));
             self.update_state(id, served);
         }

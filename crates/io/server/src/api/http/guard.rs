@@ -27,6 +27,7 @@ use tokio::sync::Notify;
 
 use super::error::HttpError;
 use super::{GatewayState, HttpGateway, vitals};
+use crate::os::pauses::Waking;
 use crate::security::{Principal, Protocol};
 
 const PROBES: [&str; 3] = ["/livez", "/readyz", "/readyz/strict"];
@@ -44,6 +45,7 @@ const SECURITY_HEADERS: [(HeaderName, &str); 5] = [
 /// What the requests of one connection share.
 pub struct HttpConnection {
     from: SocketAddr,
+    waking: Waking,
     /// The hash of the last request's token, if that was valid, and its principal. The connection
     /// counts against that user's quota. Each request's token is compared with it, because a proxy
     /// sends many callers' tokens on one connection.
@@ -53,9 +55,10 @@ pub struct HttpConnection {
 }
 
 impl HttpConnection {
-    pub fn new(from: SocketAddr) -> Self {
+    pub fn new(from: SocketAddr, waking: Waking) -> Self {
         Self {
             from,
+            waking,
             login: Mutex::default(),
             login_changed: Notify::new(),
             evictor: Evictor::default(),
@@ -106,7 +109,7 @@ pub async fn authenticate(
         };
         match principal {
             Ok(principal) => {
-                request.extensions_mut().insert(principal);
+                request.extensions_mut().insert(principal.connected_in(connection.waking));
                 next.run(request).await
             }
             Err(error) => error.into_response(),

@@ -20,6 +20,7 @@ use tracing::debug;
 use super::HttpGateway;
 use super::guard::HttpConnection;
 use crate::Error;
+use crate::os::pauses::{WakefulListener, Waking};
 use crate::os::sockets::{self, DescriptorLimit, SPARE_LIFETIME};
 use crate::security::{PendingLogins, Principal};
 
@@ -77,8 +78,9 @@ pub async fn accept(
     routes: Router,
 ) {
     let reserve = Arc::new(PendingLogins::with_limit(descriptors.for_operators()));
+    let mut listener = WakefulListener::new(listener);
     loop {
-        let (socket, caller) = sockets::accept_next(&listener).await;
+        let (socket, caller, waking) = listener.accept().await;
         let has_room = socket.set_nodelay(true).and_then(|()| descriptors.admits_client(&socket));
         let spare = match has_room {
             Ok(true) => None,
@@ -89,7 +91,8 @@ pub async fn accept(
         };
         let (gateway, routes, slots) = (gateway.clone(), routes.clone(), slots.clone());
         tokio::spawn(async move {
-            let serving = serve(socket, caller, &gateway, routes, &slots, spare.is_some());
+            let serving =
+                serve((socket, caller, waking), &gateway, routes, &slots, spare.is_some());
             if let Some(Err(error)) = spare.unwrap_or_default().run(serving).await {
                 debug!(%caller, %error, "lost an HTTP connection");
             }
@@ -103,8 +106,7 @@ pub async fn accept(
 /// A spare connection is one for which clients have no descriptor left. It takes one probe or scrape,
 /// so that a full node is not restarted as dead.
 async fn serve(
-    socket: TcpStream,
-    caller: SocketAddr,
+    (socket, caller, waking): (TcpStream, SocketAddr, Waking),
     gateway: &HttpGateway,
     routes: Router,
     slots: &FairPool,
@@ -113,7 +115,7 @@ async fn serve(
     let security = &gateway.security;
     let mut login = security.begin_login(caller);
     let socket = login.run(security.accept(socket)).await.ok_or(TimedOut)??;
-    let connection = Arc::new(HttpConnection::new(caller));
+    let connection = Arc::new(HttpConnection::new(caller, waking));
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
         let is_served = !is_spare || FOR_OPERATORS.contains(&request.uri().path());
@@ -153,6 +155,6 @@ async fn serve(
         biased;
         why = connection.evictor.evicted() => Err(why.into()),
         lost = hold_slot => lost,
-        served = serving => served.map_err(io::Error::other),
+        served = waking.run(serving) => served?.map_err(io::Error::other),
     }
 }
