@@ -60,8 +60,9 @@ pub async fn batch(
 ) -> Result<HttpResponse, HttpError> {
     let (api, time) = (gateway.api()?, parameters?.timeout);
     check_content_type(&headers)?;
-    let id = request_id(&headers)?;
+    // A refusal that left the body unread would close the connection under the caller's next request.
     let (batch, size) = read_batch(body, api.memory.requests.claim(&connection.evictor)).await?;
+    let id = request_id(&headers)?;
     let trace = header(&headers, Batch::TRACEPARENT).ok().flatten().unwrap_or_default();
     let batch = Batch { id: id.clone(), ..batch.with_traceparent(trace) };
     let request = Request::Batch(batch);
