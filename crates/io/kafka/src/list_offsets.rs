@@ -220,6 +220,7 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// Returns the offsets and timestamps in the first page of `offsets`, and where the next begins.
+    /// A time before 1970 is negative to Kafka, and no search finds it.
     async fn read_times(
         &self,
         of: &TopicPartition,
@@ -240,8 +241,9 @@ impl<H: BrokerBackend> Broker<H> {
         let (mut records, mut times) = (kore_records::decode(page.batches), Vec::new());
         while let Some(record) = records.next_ref_from(offsets.start) {
             let record = record.map_err(|_| Code::KafkaStorageError)?;
-            if record.offset < offsets.end && is_wanted(record.created) {
-                times.push((record.offset, record.created.unwrap_or(record.time)));
+            let time = record.created.unwrap_or(record.time);
+            if record.offset < offsets.end && is_wanted(record.created) && time.0 as i64 >= 0 {
+                times.push((record.offset, time));
             }
         }
         Ok((times, page.next))

@@ -269,6 +269,19 @@ async fn a_time_is_looked_up_by_when_events_were_created() {
 }
 
 #[tokio::test]
+async fn no_look_up_finds_an_event_from_before_1970() {
+    let kore = Kore::start(1).await;
+    for time in [-1000_i64, 2000, 1000] {
+        let event = Event { created: Some(Timestamp(time as u64)), ..kore.event_on(0, "paid") };
+        kore.client.append(STREAM, event).await.unwrap();
+    }
+    let mut wire = Wire::to(&kore, 0).await;
+    for (time, found) in [(1500, (1, 2000)), (-3, (1, 2000)), (3000, (-1, -1))] {
+        assert_eq!(list(&mut wire, 7, time).await, found, "at {time}");
+    }
+}
+
+#[tokio::test]
 async fn a_time_is_looked_up_exactly_whatever_the_producers_clocks_said() {
     looks_up_times_exactly(Kore::start_with, 10).await;
 }
