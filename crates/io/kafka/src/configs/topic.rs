@@ -243,7 +243,9 @@ impl Topic<'_> {
     pub fn configs(&self) -> TopicConfigs {
         let mut configs = self.stored_configs().cloned().unwrap_or_default();
         if retention(&configs) != self.stream.retention {
-            for (name, value) in spell_out(self.stream.retention) {
+            // Without compaction, a retention says nothing of the settings for that.
+            let said = if self.stream.retention.compaction.is_some() { usize::MAX } else { 3 };
+            for (name, value) in spell_out(self.stream.retention).into_iter().take(said) {
                 if Setting::named(name).is_ok_and(|setting| setting.default == value) {
                     configs.remove(name);
                 } else {

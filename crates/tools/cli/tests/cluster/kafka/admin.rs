@@ -158,6 +158,16 @@ async fn settings_change_on_a_live_topic_and_concurrent_edits_all_count() {
     assert_eq!(wire.settings(2, STREAM).await, [""; 0]);
 }
 
+#[tokio::test]
+async fn a_native_change_of_retention_keeps_the_settings_for_a_later_compaction() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(wire.alter(&[(SET, "min.compaction.lag.ms", "5000")]).await, Ok(()));
+    kore.run(&format!("stream alter {STREAM} --retention 1h")).text();
+    let expected = ["min.compaction.lag.ms=5000", "retention.ms=3600000"];
+    assert_eq!(wire.settings(2, STREAM).await, expected);
+}
+
 /// MirrorMaker sends such requests.
 #[tokio::test]
 async fn an_edit_may_delete_any_setting_and_a_copy_may_name_them_all() {
