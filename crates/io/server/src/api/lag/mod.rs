@@ -177,9 +177,9 @@ impl Api {
         for page in all.chunks(PAGE_ROWS) {
             let fetch = GroupRequest::FetchOffsets(Some(page.to_vec()));
             let Ok(Ok(GroupResponse::Offsets(committed))) = ask(fetch).await else { return None };
-            committed
-                .into_iter()
-                .for_each(|(of, committed)| set(of, Start::Offset(committed.offset)));
+            for (of, committed) in committed {
+                set(of, committed.valid_offset().map_or(Start::OLDEST, Start::Offset));
+            }
         }
         Some((group, offsets, retrying))
     }
