@@ -32,7 +32,7 @@ TxnOffsetCommit may leave out the member and its generation. KafkaJS always does
 
 ## What an independent test found
 
-A group that Kore deleted as idle had no history, so two frozen members both paid. [A row now outlasts the group](bugs/bug-6050-idle-group-forgets-its-members.md) by 7 days. After those, or after `kore group delete`, it has none.
+A group that Kore deleted as idle had no history, so two frozen members both paid. [A row now outlasts the group](bugs/bug-6050-idle-group-forgets-its-members.md) by 7 days at first, and [now for good](bugs/bug-9508-deleted-group-forgets-its-members.md).
 
 These held, with real KafkaJS on three nodes: a member's transaction that was open across the upgrade from cluster version 7 was fenced, and one in a group that nobody had joined committed. A first member fenced an open transaction.
 The refusal and `accept` outlasted a killed node and a restore, and the refusal the upgrade. A commit after a restore got `UNKNOWN_SERVER_ERROR`.

@@ -8,4 +8,4 @@
 - **Fix.** The batch that deletes an unused group with a generation above 0 writes a row that lasts 7 days, as a transactional ID does. A transaction reads that row after the coordinator has answered, and is refused if it exists.
   `kore group delete` removes the row.
 - **Cost.** One small row for a week, for each group that a tool joins and abandons. One more read for unnamed offsets in a group that does not accept them.
-- **Tests.** `a_group_that_is_deleted_as_idle_leaves_a_row_only_if_it_has_had_members` and `a_group_that_was_deleted_as_unused_still_refuses_its_former_members`.
+- **Tests.** `a_group_that_is_deleted_leaves_a_row_only_if_it_has_had_members` and `a_group_that_was_deleted_as_unused_still_refuses_its_former_members`.

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use bytes::Bytes;
-use kore_model::transaction::{ID_LIFETIME, ThreadRow, TransactionKey, TransactionTable};
-use kore_model::{Batch, Generation, Key, Mutation, Name};
+use kore_model::transaction::{ThreadRow, TransactionKey, TransactionTable};
+use kore_model::{Batch, Generation, Key, Name};
 
 use crate::group::Group;
 use crate::streams::StreamPartitionId;
@@ -22,8 +22,8 @@ pub struct Fencing {
     last_owners: BTreeMap<StreamPartitionId, Name>,
     due: BTreeSet<StreamPartitionId>,
     threads: BTreeMap<ThreadRow, bool>,
-    /// Whether the row of [`TransactionKey::of_former_members`] is to exist, if that is to change.
-    has_former_members: Option<bool>,
+    /// Whether the row of [`TransactionKey::of_former_members`] is to be written.
+    has_former_members: bool,
 }
 
 impl Fencing {
@@ -37,16 +37,9 @@ impl Fencing {
         self.due.extend(partitions);
     }
 
-    /// Notes that Kore is deleting the group as unused. Its former members may yet wake.
-    pub fn on_expiry(&mut self, group: &Group) {
-        if group.metadata.generation > Generation(0) {
-            self.has_former_members = Some(true);
-        }
-    }
-
-    /// Notes that a user is deleting the group, with its history.
-    pub fn on_delete(&mut self) {
-        self.has_former_members = Some(false);
+    /// Notes that the group is being deleted. Its former members may wake at any later time.
+    pub fn on_delete(&mut self, group: &Group) {
+        self.has_former_members |= group.metadata.generation > Generation(0);
     }
 
     /// Notes the owners that are about to be saved.
@@ -82,9 +75,9 @@ impl Fencing {
             let key = stored(row.key(group));
             batch = if is_kept { batch.put(key, Bytes::new()) } else { batch.delete(key) };
         }
-        let Some(is_kept) = self.has_former_members.take() else { return batch };
-        let put = Mutation::Put { value: Bytes::new(), ttl: Some(ID_LIFETIME) };
-        let key = stored(TransactionKey::of_former_members(group));
-        batch.write(key, if is_kept { put } else { Mutation::Delete })
+        if take(&mut self.has_former_members) {
+            batch = batch.put(stored(TransactionKey::of_former_members(group)), Bytes::new());
+        }
+        batch
     }
 }

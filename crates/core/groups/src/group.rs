@@ -162,7 +162,7 @@ impl Members {
                 Self::Incremental(members) => members.leave(&member, instance.as_ref(), cx)?,
             },
             GroupRequest::CommitOffsets { identity, offsets, .. } => {
-                let refused = self.commit_offsets(identity, offsets, cx)?;
+                let refused = self.commit_offsets(self.named(identity), offsets, cx)?;
                 if !refused.is_empty() {
                     cx.reply(
                         caller,
@@ -172,7 +172,7 @@ impl Members {
                 }
             }
             GroupRequest::PrepareOffsets { identity, partitions, accepts_unnamed } => {
-                self.prepare_offsets(identity, &partitions, accepts_unnamed, cx)?
+                self.prepare_offsets(self.named(identity), &partitions, accepts_unnamed, cx)?
             }
             GroupRequest::DeleteOffsets(stream_partitions) => {
                 self.delete_offsets(&stream_partitions, cx)?
@@ -221,6 +221,12 @@ impl Members {
         }
     }
 
+    /// As in Kafka, a negative generation names no member if the group is empty. Otherwise it may be a member's
+    /// that has lost its partitions.
+    fn named(&self, identity: Option<MemberIdentity>) -> Option<MemberIdentity> {
+        identity.filter(|it| it.claims_membership() || !self.is_empty())
+    }
+
     /// Returns the partitions that are another member's, whose offsets stay as they are. The rest are
     /// committed all the same, because kafka-go sends a refused offset again with every later commit.
     fn commit_offsets(
@@ -266,13 +272,11 @@ impl Members {
         partitions: &[StreamPartitionRef],
         cx: &mut GroupContext,
     ) -> Result<BTreeSet<StreamPartitionId>, GroupError> {
-        let streams = &cx.metadata.streams;
-        match self {
-            Self::Incremental(members) => {
-                members.check_offset_commit(identity, partitions, streams)
-            }
-            _ => self.classic_mut()?.check_offset_commit(identity, streams.find(partitions), cx),
+        if let Self::Incremental(members) = self {
+            return members.check_offset_commit(identity, partitions, cx);
         }
+        let partitions = cx.metadata.streams.find(partitions);
+        self.classic_mut()?.check_offset_commit(identity, partitions, cx)
     }
 
     /// The error that tells a Kafka member that a partition is another's.

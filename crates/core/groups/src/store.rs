@@ -268,7 +268,7 @@ impl GroupStore {
                     changes.is_changed |= self.group.unused_since.take().is_some();
                 }
                 if is_deleted {
-                    self.fencing.on_delete();
+                    self.fencing.on_delete(&self.group);
                 }
                 self.exists = (self.exists || changes.is_changed) && !is_deleted;
                 if is_new_and_native && self.exists {
@@ -333,7 +333,7 @@ impl GroupStore {
 
     fn mark_expired(&mut self) {
         (self.group.unused_since, self.exists) = (None, false);
-        self.fencing.on_expiry(&self.group);
+        self.fencing.on_delete(&self.group);
     }
 
     /// Whether it has offsets of dropped streams to delete, and could start on that now.
@@ -608,11 +608,11 @@ mod tests {
         for write in store.take_batch().unwrap().writes {
             *tables.entry(write.key.table).or_default() += 1;
         }
-        // One deletion's offsets and fencing tokens, the rows of its threads and former members, and the group.
+        // One deletion's offsets and fencing tokens, the row of its threads, and the group.
         let (all, tokens) =
             (limits::STREAM_PARTITIONS, kore_model::transaction::TransactionTable::TOKENS);
         let expected =
-            [(GroupTable::Offsets.name(), all), (tokens, all + 2), (GroupTable::Groups.name(), 1)];
+            [(GroupTable::Offsets.name(), all), (tokens, all + 1), (GroupTable::Groups.name(), 1)];
         assert_eq!(tables, expected.into());
     }
 }

@@ -385,7 +385,7 @@ fn starts_resets_and_deletions_in_one_batch_keep_their_order() {
 }
 
 #[test]
-fn a_group_that_is_deleted_as_idle_leaves_a_row_only_if_it_has_had_members() {
+fn a_group_that_is_deleted_leaves_a_row_only_if_it_has_had_members() {
     let mut rig = Rig::with_streams(1);
     let has_row = |rig: &Rig, group| {
         let key = TransactionKey::of_former_members(group).stored();
@@ -407,5 +407,8 @@ fn a_group_that_is_deleted_as_idle_leaves_a_row_only_if_it_has_had_members() {
     rig.commit(0, 1);
     assert!(has_row(&rig, "g0"));
     rig.ask(0, GroupRequest::Delete).unwrap();
-    assert!(!has_row(&rig, "g0"));
+    assert!(has_row(&rig, "g0"));
+    rig.beat(1, MemberEpoch::Join).and_then(|_| rig.beat(1, MemberEpoch::Leave)).unwrap();
+    rig.ask(1, GroupRequest::Delete).unwrap();
+    assert!(has_row(&rig, "g1"));
 }

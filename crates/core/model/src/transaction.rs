@@ -183,7 +183,7 @@ impl TransactionKey {
         Self { bytes: GroupTable::key("", stream, partition), ..Self::of_id(table, group) }
     }
 
-    /// The key of the row that says that Kore deleted a group which had had members. It lasts [`ID_LIFETIME`].
+    /// The key of the row that says that a group was deleted after it had had members. It never expires.
     pub fn of_former_members(group: &str) -> Self {
         Self { bytes: "former members".into(), ..Self::of_id(TransactionTable::Tokens, group) }
     }

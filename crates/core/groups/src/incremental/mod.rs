@@ -138,20 +138,28 @@ impl IncrementalMembers {
     ///
     /// Its epoch may be old if it has held all the partitions since then, as in KIP-1251. So a
     /// rebalance of other partitions fails no commit.
+    ///
+    /// A commit names its streams. So while the member holds a partition of a dropped stream, it may commit only
+    /// what it holds: any other offset may be its position in that stream, under a new stream's name.
     pub fn check_offset_commit(
         &self,
         identity: &MemberIdentity,
         partitions: &[StreamPartitionRef],
-        streams: &TrackedStreams,
+        cx: &mut GroupContext,
     ) -> Result<PartitionSet, GroupError> {
         let (epoch, member) =
             (identity.generation, self.identify(&identity.member, identity.instance.as_ref())?);
-        let mut others = streams.find(partitions);
+        let holds_dropped = member.held().any(|(it, _)| !cx.metadata.streams.has(it.0));
+        if holds_dropped {
+            partitions.iter().try_for_each(|it| cx.track_partition(it).map(drop))?;
+        }
+        let mut others = cx.metadata.streams.find(partitions);
         let are_all_known = others.len() == partitions.len();
         others.retain(|it| member.granted_in(it).is_none_or(|granted_in| granted_in > epoch));
         match epoch.cmp(&member.epoch) {
             _ if member.is_away => Err(GroupError::StaleMemberEpoch),
             Ordering::Less | Ordering::Equal if are_all_known && others.is_empty() => Ok(others),
+            Ordering::Equal if holds_dropped => Ok(others),
             Ordering::Equal => {
                 let targets = self.members.values().flat_map(|it| it.target.iter().copied());
                 let assigned = targets.chain(self.owners().map(|it| it.stream_partition));

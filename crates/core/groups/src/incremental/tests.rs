@@ -440,3 +440,17 @@ fn a_member_that_never_heard_of_its_partitions_releases_them_though_its_list_has
     second.beat(&mut coordinator).unwrap();
     assert_eq!(second.told.len(), 4);
 }
+
+#[test]
+fn a_position_in_a_dropped_stream_is_not_committed_to_a_new_one_of_its_name() {
+    let mut coordinator = Coordinator::new(0);
+    let mut clients = [Client::new("a", STREAMS[0])];
+    coordinator.settle(&mut clients);
+    coordinator.alter(MetadataChange::DropStream { name: STREAMS[0].into() });
+    coordinator.map.dropping.clear();
+    coordinator.create(STREAMS[0], 4);
+    let new = (coordinator.map.catalog.streams[STREAMS[0]].id, kore_model::StreamPartition(0));
+    assert_eq!(clients[0].commit(&mut coordinator, new), Some(Err(GroupError::StaleMemberEpoch)));
+    coordinator.settle(&mut clients);
+    assert_eq!(clients[0].commit(&mut coordinator, new), Some(Ok(())));
+}

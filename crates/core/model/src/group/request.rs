@@ -162,6 +162,13 @@ pub struct MemberIdentity {
     pub generation: Generation,
 }
 
+impl MemberIdentity {
+    /// A consumer that assigns itself partitions has a negative generation, and with KIP-848 a member ID too.
+    pub fn claims_membership(&self) -> bool {
+        self.generation.0 as i32 >= 0
+    }
+}
+
 /// Kafka's JoinGroup request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JoinGroup {

@@ -80,8 +80,8 @@ impl GroupSettings {
     /// What to do about a transaction whose offsets were refused for naming no member.
     pub fn unnamed_offsets_remedy(group: &str) -> String {
         format!(
-            "Send the consumer's group metadata with the offsets. If the client cannot, as KafkaJS \
-             cannot, run `kore group alter {group} --unnamed-offsets accept`: a member that has lost \
+            "Send the consumer's group metadata with the offsets. If the client cannot, like KafkaJS, \
+             aiokafka and kafka-python 2, run `kore group alter {group} --unnamed-offsets accept`: a member that has lost \
              its partition can then still commit, as in Kafka"
         )
     }
