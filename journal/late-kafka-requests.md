@@ -35,6 +35,22 @@ the brokers that have answered, so a deferral would make it lose and double reco
 record batch of its meets the live one under the same numbers, and the transaction is then kept from committing. KafkaJS does not name itself. It is known by that, by version 7 of Produce,
 by a leader epoch of 0 with a latest time in the record batch, and by its default client ID or timeout. **We wrongly guessed** that no other client had the first four: [sarama 1.45 does](bugs/bug-2300-sarama-taken-for-kafkajs.md).
 
+That guess was wrong once more, for kafka-python, so [it is now a setting](bugs/bug-9503-client-taken-for-kafkajs.md).
+
+## A client that cannot repeat its offsets
+
+franz-go 1.18 [repeats TxnOffsetCommit only on a coordinator's codes](bugs/bug-9510-offsets-sent-back-after-an-abort.md), and kafka-python 2 hangs at any code.
+
+| option | |
+|---|---|
+| Close the connection instead of answering | The client's record batches change connection too, and after an abort old sarama's rule refuses those. Argued, and not built. |
+| Defer only if the aborted transaction had offsets | A pipeline's always has. |
+| Trust the connection that had the last offsets | A client that gives up without closing leaves its late request just there. |
+| **Take the first offsets after AddOffsetsToTxn unproven** | The client commits only once its own are acknowledged, so the last request is live. If that leaves any earlier offset in place, the transaction can only abort. |
+
+The request's version picks between this rule and the deferral. Both are sound for any client, so a wrong guess costs an abort at most.
+Likewise an unnamed client with old sarama's requests is held to the rule below instead of a deferral. A deferral cannot be the default there, since KafkaJS would lose records by it.
+
 ## A client that cannot repeat a Produce
 
 Sarama before 1.48 [reorders what it repeats](bugs/bug-1252-old-sarama-repeats-badly.md). But it has three habits that give another proof.
@@ -68,7 +84,7 @@ These are argued, and Kafka is no safer in any.
 - [A zombie that names no member, and is ahead](bugs/bug-1220-unnamed-zombie-ahead.md).
 - [A retried commit after a restore](bugs/bug-2311-commit-unknown-after-a-restore.md), by a client that keeps its epoch.
 - [An idempotent producer that Kore has forgotten](bugs/bug-2314-retry-of-a-forgotten-record-batch.md).
-- **A commit after a send that failed.** The send may have been staged, and EndTxn does not say what was sent. Kafka commits it too.
+- **A commit after a send that timed out.** The send may have been staged, and EndTxn does not say what was sent. Kafka commits it too.
 
 ## Suspicions that are no bugs of Kore
 

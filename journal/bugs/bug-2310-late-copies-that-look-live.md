@@ -5,7 +5,7 @@
 ## How it showed
 
 It is what the fix of [bug 1200](bug-1200-late-end-txn.md) leaves, for a client that keeps its epoch. An EndTxn is sent twice on one connection with no wait for the answer, and both copies are delayed into the next transaction. They end that one.
-One copy is enough from a client that [passes for KafkaJS](bug-2300-sarama-taken-for-kafkajs.md): sarama 1.45 with a client ID of its own, a `Version` below 2.4 and a `Producer.Timeout` of 30 s.
+One copy used to be enough from a client that passed for KafkaJS. [That exemption is now a setting](bug-9503-client-taken-for-kafkajs.md).
 
 ## The cause
 

@@ -11,9 +11,9 @@
 
 use std::time::Duration;
 
-use kore_model::Expect;
-use kore_model::limits::at_most;
+use kore_model::limits::{at_most, check_name_size};
 use kore_model::transaction::{TransactionBatch, TransactionKey, TransactionTable};
+use kore_model::{Expect, Name};
 
 use crate::commit::CommitResult;
 use crate::data_loss::TermEpoch;
@@ -35,6 +35,8 @@ pub struct TransactionCoordinator<'a, H> {
     pub(crate) id: &'a str,
     pub(crate) key: TransactionKey,
     pub(crate) thread: Option<StreamThread>,
+    pub(crate) is_kafkajs: bool,
+    pub(crate) repeats_offsets: bool,
 }
 
 /// The row as it was read.
@@ -46,7 +48,8 @@ pub(crate) struct Loaded {
 impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
     pub fn new(host: &'a H, id: &'a str) -> Result<Self> {
         at_most("a transactional ID's size in bytes", id.len(), limits::ID_BYTES)?;
-        Ok(Self { host, id, key: TransactionKey::of_id(TransactionTable::Ids, id), thread: None })
+        let key = TransactionKey::of_id(TransactionTable::Ids, id);
+        Ok(Self { host, id, key, thread: None, is_kafkajs: false, repeats_offsets: true })
     }
 
     /// Gives the ID to a producer with a new epoch, and aborts any open transaction. `current` is
@@ -99,23 +102,48 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
         producer: ProducerEpoch,
         partitions: &[StagingTarget],
     ) -> Result<Transaction> {
+        let asked = |it: &StagingTarget| Asked::AddPartition(it.stream.clone(), it.partition);
         let take_over = |old: &Loaded, new: &mut Transaction| {
+            let begin = partitions.is_empty().then_some(Asked::Begin);
+            self.take_over(from, old, new, partitions.iter().map(asked).chain(begin))
+        };
+        self.update(producer, partitions, take_over).await
+    }
+
+    /// Notes that the producer is about to send a group's offsets. A transaction begins if none is open.
+    pub async fn add_group(
+        &self,
+        from: &ProducerConnection,
+        producer: ProducerEpoch,
+        group: &str,
+    ) -> Result<()> {
+        let group = Name::from(group);
+        let add = |old: &Loaded, new: &mut Transaction| {
             // KafkaJS does not repeat AddOffsetsToTxn.
-            let is_exempt = partitions.is_empty() && new.senders.is_kafkajs;
-            if *new != old.transaction && !is_exempt {
-                let asked = partitions
-                    .iter()
-                    .map(|it| Asked::AddPartition(it.stream.clone(), it.partition));
-                self.check_change(
-                    from,
-                    old,
-                    asked.chain(partitions.is_empty().then_some(Asked::Begin)),
-                )?;
-                new.senders.name_coordinator(from);
+            if !self.is_kafkajs {
+                self.take_over(from, old, new, [Asked::Begin])?;
+            }
+            if check_name_size(&group).is_ok() {
+                new.senders.await_offsets(&group, from);
             }
             Ok(())
         };
-        self.update(producer, partitions, take_over).await
+        self.update(producer, &[], add).await.map(drop)
+    }
+
+    /// Lets a request change the row only if it is not late, and then names its connection.
+    fn take_over(
+        &self,
+        from: &ProducerConnection,
+        old: &Loaded,
+        new: &mut Transaction,
+        asked: impl IntoIterator<Item = Asked>,
+    ) -> Result<()> {
+        if *new != old.transaction {
+            self.check_change(from, old, asked)?;
+            new.senders.name_coordinator(from);
+        }
+        Ok(())
     }
 
     /// Returns the producer's open transaction, for records that go to `targets`. The producer added
@@ -192,7 +220,7 @@ impl<'a, H: TransactionHost> TransactionCoordinator<'a, H> {
             if *first_serial.get_or_insert(old.serial) != old.serial || (commits && !is_open) {
                 return Err(TransactionError::WrongState);
             }
-            if !old.senders.is_kafkajs {
+            if !self.is_kafkajs {
                 self.check_change(from, &loaded, [Asked::End { commits }])?;
             }
             let mut new = old.closed(outcome);

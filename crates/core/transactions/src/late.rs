@@ -17,6 +17,9 @@
 //!   came through one connection, none of them was late. That proves nothing if the transaction has two
 //!   streams of one name, since the live record batches may be in the other.
 //! - KafkaJS is held to one connection too, where a partition may have forgotten its sequence numbers.
+//! - kafka-python 2 cannot repeat its offsets. But a client that has announced a group's offsets commits only
+//!   once they are acknowledged, so the last that it sent are live. The first after an abort are therefore taken
+//!   *unproven*, and the transaction can only abort if later ones leave any of those in place.
 //! - An epoch's first transaction follows no other, so its requests are served at once.
 //!
 //! See `journal/late-kafka-requests.md`.
@@ -108,9 +111,19 @@ pub(crate) struct Senders {
     groups: BTreeMap<Name, ConnectionId>,
     /// This is `None` until a transaction has ended in this epoch.
     ended: Option<Ended>,
-    /// Whether a Produce of this epoch has shown its client to be KafkaJS. That never sends an EndTxn
-    /// twice, and cannot go on after one has failed.
-    pub is_kafkajs: bool,
+    unproven: UnprovenOffsets,
+}
+
+/// The one group whose offsets the open transaction may take with no repeat, though they may be late.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum UnprovenOffsets {
+    #[default]
+    None,
+    /// The same as `None`. Before cluster version 9 this field was a flag.
+    Unused,
+    /// The live client has announced them.
+    Awaited(Name),
+    Taken(Name),
 }
 
 /// What is kept of an epoch's earlier transactions.
@@ -194,7 +207,7 @@ impl Senders {
     }
 
     pub fn after(&self, transaction: &Transaction, commits: bool) -> Self {
-        let mut new = self.clone();
+        let mut new = Self { unproven: UnprovenOffsets::None, ..self.clone() };
         let ended = new.ended.get_or_insert(Ended { last_abort: None, newest_stream: None });
         let newest_stream = transaction.partitions().map(|it| it.stream_id).max();
         ended.newest_stream = ended.newest_stream.or(newest_stream);
@@ -214,7 +227,27 @@ impl Senders {
         self.coordinator = Some(connection.id);
     }
 
-    pub fn name_for_group(&mut self, group: Name, connection: &ProducerConnection) {
+    /// Notes an AddOffsetsToTxn. It counts only if it is live, and if those offsets could be deferred.
+    pub fn await_offsets(&mut self, group: &Name, connection: &ProducerConnection) {
+        if self.coordinator == Some(connection.id)
+            && self.ended.is_some_and(|it| it.last_abort.is_some())
+            && !self.groups.contains_key(group)
+            && !matches!(self.unproven, UnprovenOffsets::Taken(_))
+        {
+            self.unproven = UnprovenOffsets::Awaited(group.clone());
+        }
+    }
+
+    /// Whether the group's pending offsets may be from a late request.
+    pub fn has_unproven_offsets(&self, group: &Name) -> bool {
+        matches!(&self.unproven, UnprovenOffsets::Taken(it) if it == group)
+    }
+
+    /// Notes offsets that have been taken. They are `unproven` if they were neither repeated nor trusted.
+    pub fn name_for_group(&mut self, group: Name, connection: &ProducerConnection, unproven: bool) {
+        if unproven {
+            self.unproven = UnprovenOffsets::Taken(group.clone());
+        }
         self.groups.insert(group, connection.id);
     }
 
@@ -246,34 +279,36 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         from.require_repeat(self.id, RowState::Whole(unchanged.clone()), asked)
     }
 
-    /// Notes that the open transaction's client is KafkaJS, so that none of its EndTxns is deferred.
-    pub async fn note_kafkajs(&self, open: &Transaction) -> Result<()> {
-        if open.senders.is_kafkajs {
-            return Ok(());
-        }
-        let note = |_: &Loaded, new: &mut Transaction| {
-            new.senders.is_kafkajs = true;
-            (new.serial == open.serial).then_some(()).ok_or(TransactionError::WrongState)
-        };
-        self.update(open.producer, &[], note).await.map(drop)
+    /// Serves KafkaJS, if the operator says that the client is that. It never sends an EndTxn twice, and
+    /// cannot go on after one has failed, so none is deferred.
+    pub fn for_kafkajs(self, is_kafkajs: bool) -> Self {
+        Self { is_kafkajs, ..self }
+    }
+
+    /// Serves a client that may be unable to repeat its offsets.
+    pub fn without_repeated_offsets(self, may_be_unable: bool) -> Self {
+        Self { repeats_offsets: !may_be_unable, ..self }
     }
 
     /// Defers offsets that may be of an earlier transaction, or older than those that this one has.
+    /// Returns whether they are unproven.
     pub(crate) fn check_offsets(
         &self,
         from: &ProducerConnection,
         Loaded { transaction: Transaction { senders, .. }, unchanged }: &Loaded,
         group: &Name,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let is_known = match senders.groups.get(group) {
             Some(named) => *named == from.id,
             None => senders.doubt_of(from).is_none(),
         };
-        if is_known {
-            return Ok(());
+        let is_awaited = matches!(&senders.unproven, UnprovenOffsets::Awaited(it) if it == group)
+            && !senders.groups.contains_key(group);
+        if is_known || (is_awaited && !self.repeats_offsets) {
+            return Ok(!is_known);
         }
         let asked = [Asked::Offsets(group.clone())];
-        from.require_repeat(self.id, RowState::Whole(unchanged.clone()), asked)
+        from.require_repeat(self.id, RowState::Whole(unchanged.clone()), asked).and(Ok(false))
     }
 }
 

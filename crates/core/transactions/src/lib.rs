@@ -21,6 +21,7 @@ mod data_loss;
 mod host;
 mod late;
 mod offsets;
+mod refusal;
 mod stability;
 mod staging;
 mod state;
@@ -60,5 +61,6 @@ pub struct EncodedTypes {
     id_rest: state::Rest,
     head: staging::Head,
     head_rest: staging::HeadRest,
+    owed: Option<refusal::OwedRecords>,
     committers: stability::Committers,
 }

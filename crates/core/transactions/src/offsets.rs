@@ -13,6 +13,8 @@
 //! A member may commit a later offset while the transaction is open, by itself or with another
 //! producer. So if the offset's row has changed by the commit, the greater offset wins.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use kore_model::group::{GroupError, GroupRequest, MemberIdentity, StreamPartitionRef};
 use kore_model::transaction::TransactionTable::{
@@ -29,7 +31,7 @@ use crate::coordinator::{Loaded, TRIES_MAX};
 use crate::host::{Result, get_all, try_batch, unchanged};
 use crate::{
     ProducerConnection, ProducerEpoch, Transaction, TransactionCoordinator, TransactionError,
-    TransactionHost, limits,
+    TransactionHost, TransactionState, limits,
 };
 
 /// Kafka's -1, which every client takes to mean that no offset has been committed.
@@ -92,7 +94,8 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         let open = current.opened(self.host.now());
         let serial = open.serial;
         let partitions = offsets.iter().map(|it| it.partition.clone()).collect();
-        let accepts_unnamed = identity.is_none() && self.accepts_unnamed(&group).await?;
+        let member = identity.as_ref().filter(|it| it.claims_membership());
+        let accepts_unnamed = member.is_none() && self.accepts_unnamed(&group).await?;
         let prepare = GroupRequest::PrepareOffsets {
             identity: identity.clone(),
             partitions,
@@ -101,16 +104,16 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         let mut now = self.host.now();
         for _ in 0..TRIES_MAX {
             let found = self.read_rows(&group, offsets).await?;
-            if let Some(identity) = &identity {
-                self.check_owners(&group, identity, &found).await?;
+            if let Some(member) = member {
+                self.check_owners(&group, member, &found).await?;
             }
             match self.host.call_group(group.clone(), prepare.clone()).await {
-                Err(GroupError::UnknownMember) if identity.is_none() => {
+                Err(GroupError::UnknownMember) if member.is_none() => {
                     return self.refuse_unnamed(from, &open, group).await;
                 }
                 prepared => prepared?,
             };
-            if identity.is_none() && !accepts_unnamed && self.has_former_members(&group).await? {
+            if member.is_none() && !accepts_unnamed && self.has_former_members(&group).await? {
                 return self.refuse_unnamed(from, &open, group).await;
             }
             let mut missing =
@@ -131,8 +134,15 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
                 if transaction.serial != serial {
                     return Err(TransactionError::WrongState);
                 }
-                self.check_offsets(from, old, &group)?;
-                transaction.senders.name_for_group(group.clone(), from);
+                let is_unproven = self.check_offsets(from, old, &group)?;
+                if transaction.senders.has_unproven_offsets(&group) {
+                    let replaced = BTreeSet::from_iter(found.iter().map(|it| &it.row));
+                    if transaction.offsets.keys().any(|it| it.0 == group && !replaced.contains(it))
+                    {
+                        transaction.state = TransactionState::AbortOnly;
+                    }
+                }
+                transaction.senders.name_for_group(group.clone(), from, is_unproven);
                 for (GroupRows { row, token, offset, .. }, it) in found.iter().zip(offsets) {
                     let token = token.as_ref().expect("none is missing").value.clone();
                     let first = PendingOffset {

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use crate::coordinator::TRIES_MAX;
 use crate::host::{Result, call_each, encode, get, get_all, try_batch, unchanged};
 use crate::late::ConnectionId;
+use crate::refusal::OwedRecords;
 use crate::{
     ClientKind, ProducerConnection, Transaction, TransactionError, TransactionHost, limits,
 };
@@ -38,7 +39,7 @@ use crate::{
 /// finds them.
 const TTL_MARGIN: Duration = Duration::from_secs(10);
 /// Sequence numbers wrap around to 0 at this value.
-const SEQUENCE_MODULUS: u32 = 1 << 31;
+pub(crate) const SEQUENCE_MODULUS: u32 = 1 << 31;
 
 /// A stream partition that a transaction writes to.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,6 +99,9 @@ pub(crate) struct HeadRest {
     is_disputed: bool,
     /// If set, the staged record batches may be late ones from this connection, so no other may add any.
     only_from: Option<ConnectionId>,
+    /// It follows the other fields, from cluster version 9.
+    #[serde(skip)]
+    owed: Option<OwedRecords>,
 }
 
 /// What tells a retry of a record batch from other records.
@@ -190,6 +194,7 @@ impl Transaction {
             }
             rest.recent.rotate_right(1);
             rest.recent[0] = this;
+            rest.owed = rest.owed.and_then(|it| it.after(first_sequence, count));
             let (rows, bytes) = (head.rows as usize + 1, head.bytes + value.len());
             admit(bytes)?;
             let new = Head {
@@ -216,6 +221,31 @@ impl Transaction {
             );
             if try_batch(host, batch).await? {
                 return Ok(head.position(0));
+            }
+        }
+        Err(TransactionError::Contended)
+    }
+
+    /// Notes that a record batch was refused, and that its producer may send its records again. The
+    /// transaction cannot commit without them.
+    pub async fn note_owed(
+        &self,
+        host: &impl TransactionHost,
+        target: &StagingTarget,
+        first_sequence: u32,
+        count: u32,
+    ) -> Result<()> {
+        for _ in 0..TRIES_MAX {
+            let staged = self.staged(target, get(host, self.head_key(target)).await?);
+            let head = staged.head;
+            let passed = head.behind(self.producer.epoch, first_sequence)?.unwrap_or(0);
+            if head.serial != self.serial || head.is_sealed || passed >= count {
+                return Ok(());
+            }
+            let first = first_sequence.wrapping_add(passed) % SEQUENCE_MODULUS;
+            let owed = Some(OwedRecords::new(first, count - passed).with(head.rest.owed));
+            if staged.replace_rest(host, HeadRest { owed, ..head.rest }).await? {
+                return Ok(());
             }
         }
         Err(TransactionError::Contended)
@@ -262,10 +292,11 @@ impl Head {
     fn decode(value: &[u8]) -> Option<Self> {
         let (head, rest) = postcard::take_from_bytes(value).ok()?;
         if rest.is_empty() {
-            Some(head)
-        } else {
-            Some(Self { rest: postcard::from_bytes(rest).ok()?, ..head })
+            return Some(head);
         }
+        let (rest, owed) = postcard::take_from_bytes(rest).ok()?;
+        let owed = if owed.is_empty() { None } else { postcard::from_bytes(owed).ok()? };
+        Some(Self { rest: HeadRest { owed, ..rest }, ..head })
     }
 
     /// By how many events a record batch starts before the next expected, or `None` if it starts after.
@@ -286,8 +317,9 @@ impl Head {
 }
 
 impl StagedPartition<'_> {
+    /// Whether its records are known to be other than those that the producer sent.
     pub fn is_disputed(&self) -> bool {
-        self.head.rest.is_disputed
+        self.head.rest.is_disputed || self.head.rest.owed.is_some()
     }
 
     /// Whether all its record batches may be late, while the live ones went to another stream of the
@@ -342,7 +374,7 @@ impl StagedPartition<'_> {
         let batch = batch.expect(key.clone(), self.unchanged.clone());
         batch.put_with_ttl(
             key,
-            encode(&(new, new.rest)),
+            encode(&(new, new.rest, new.rest.owed)),
             self.transaction.timeout + host.head_ttl_margin(),
         )
     }

@@ -28,7 +28,7 @@ pub enum TransactionState {
     Ongoing,
     Committed,
     Aborted,
-    /// It is open, but its offsets were refused, so it cannot commit.
+    /// It is open, but some of its records or offsets were refused, so it cannot commit.
     AbortOnly,
 }
 

@@ -28,7 +28,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
         Ok(GroupSettings::decode(get(self.host, key).await?.as_ref()).accepts_unnamed_offsets())
     }
 
-    /// Whether Kore has lately deleted a group of this name that had had members. Ask only once the group's
+    /// Whether a group of this name has been deleted after it had had members. Ask only once the group's
     /// coordinator has answered, because any deletion that it made before that has then been saved.
     pub(crate) async fn has_former_members(&self, group: &str) -> Result<bool> {
         Ok(get(self.host, TransactionKey::of_former_members(group)).await?.is_some())
@@ -45,7 +45,7 @@ impl<H: TransactionHost> TransactionCoordinator<'_, H> {
             // A late copy of the request must not stop a later transaction.
             (new.serial == open.serial).then_some(()).ok_or(TransactionError::WrongState)?;
             new.state = TransactionState::AbortOnly;
-            self.check_offsets(from, old, &group)
+            self.check_offsets(from, old, &group).map(drop)
         };
         self.update(open.producer, &[], doom).await?;
         let key = TransactionKey::of_settings(&group, GroupSettingsRow::Refusal);

@@ -11,7 +11,7 @@ use kore_model::{
     Batch, Invalid, KeyClaim, Name, NodeId, NotAttempted, Offset, PartitionId, Request, Response,
     StreamId, Timestamp,
 };
-use kore_wire::{Leadership, Page, Start};
+use kore_wire::{Leadership, NodeStatus, Page, Start};
 
 use crate::TopicPartition;
 
@@ -67,6 +67,9 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// The leaders that node `of` knows for the Raft groups that it has replicas of. It may be this
     /// node. Returns `None` if that node does not answer.
     fn leaders_known_to(&self, of: NodeId) -> impl Future<Output = Option<Vec<Leadership>>> + Send;
+
+    /// The status of that node, which may be this one, or `None` if it does not answer soon.
+    fn status_of(&self, node: NodeId) -> BoxFuture<'static, Option<NodeStatus>>;
 
     /// A counter that rises after each change to the map or to a leader.
     fn change_count(&self) -> u64;

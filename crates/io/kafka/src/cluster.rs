@@ -30,7 +30,7 @@ const LOG_DIR: &str = "/events";
 type Selection<'a> = Option<BTreeMap<&'a str, BTreeSet<i32>>>;
 
 impl<H: BrokerBackend> Broker<H> {
-    pub(crate) fn describe_cluster(
+    pub(crate) async fn describe_cluster(
         &self,
         request: DescribeClusterRequest,
     ) -> DescribeClusterResponse {
@@ -42,13 +42,14 @@ impl<H: BrokerBackend> Broker<H> {
             let broker = DescribeClusterBroker::default().with_broker_id(node_id);
             broker.with_host(host).with_port(port).with_rack(rack)
         };
+        let brokers = self.brokers(&map, &Leaders::new()).await;
         let operations =
             self.operations(request.include_cluster_authorized_operations, Scope::Cluster, "");
         response
             .with_cluster_authorized_operations(operations)
             .with_cluster_id(text(map.cluster))
             .with_controller_id(broker_id(self.backend.id()))
-            .with_brokers(self.brokers(&map, &Leaders::new()).into_iter().map(broker).collect())
+            .with_brokers(brokers.into_iter().map(broker).collect())
     }
 
     /// Reports the size of each of this node's replicas.

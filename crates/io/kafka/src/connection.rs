@@ -85,7 +85,7 @@ impl<H: BrokerBackend> Broker<H> {
         let unsent = self.memory.responses.claim(&evictor);
 
         let connection = Connection {
-            sender: Sender::new(&*self),
+            sender: Sender::new(&*self, unknown_offset),
             broker: self,
             caller: caller.ip(),
             outgoing,
@@ -200,6 +200,7 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
             RequestBody::Produce(it) => return self.produce(head.clone(), it, claim, turn).await,
             RequestBody::ApiVersions(unknown_offset) => {
                 self.unknown_offset = unknown_offset;
+                self.sender.is_named = unknown_offset.is_named();
                 api_versions(head)
             }
             RequestBody::InitProducerId(it) => EncodedResponse::new(
@@ -279,7 +280,7 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
                 &broker.delete_records(it, &Requester::new(&has_hung_up)).await,
             ),
             RequestBody::DescribeCluster(it) => {
-                EncodedResponse::new(head, &broker.describe_cluster(it))
+                EncodedResponse::new(head, &broker.describe_cluster(it).await)
             }
             RequestBody::DescribeLogDirs(it) => {
                 return broker
@@ -385,14 +386,18 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin + Sync> Connection<H, W> {
         let response = self.broker.produce(
             &map,
             it,
-            transaction,
+            transaction.clone(),
             &mut self.produce_order,
             self.unknown_offset,
         );
         let pause = self.broker.backend.overload_pause();
         self.throttled_until = (!pause.is_zero()).then(|| Instant::now() + pause);
+        let transaction = transaction.map(|it| (self.broker.clone(), it));
         self.producing.push_back(tokio::spawn(async move {
-            let response = response.await.with_throttle_time_ms(pause.as_millis() as i32);
+            let mut response = response.await.with_throttle_time_ms(pause.as_millis() as i32);
+            if let Some((broker, transaction)) = transaction {
+                Box::pin(broker.save_refusals(&transaction, &mut response)).await;
+            }
             drop(turn);
             let mut results =
                 response.responses.iter().flat_map(|topic| &topic.partition_responses);
@@ -467,12 +472,13 @@ fn quota_class(body: &RequestBody) -> QuotaClass {
 }
 
 /// Answers ApiVersions. A version that is too new is answered in version 0, which every client can
-/// read.
+/// read. That answer offers only ApiVersions, so that the client asks again: version 0 has no features.
 pub fn api_versions(head: &RequestHead) -> Result<EncodedResponse, CloseReason> {
-    let response = request::api_versions();
+    let mut response = request::api_versions();
     if request::is_served(head.key, head.version) {
         return EncodedResponse::new(head, &response);
     }
+    response.api_keys.retain(|it| it.api_key == head.key as i16);
     let response = response.with_error_code(Code::UnsupportedVersion.code());
     EncodedResponse::new(&RequestHead { version: 0, ..head.clone() }, &response)
 }

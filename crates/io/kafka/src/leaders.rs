@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_control::ClusterMap;
-use kore_model::{NodeId, PartitionId};
+use kore_model::{NodeId, PartitionId, RaftGroupId};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -62,6 +62,29 @@ impl<H: BrokerBackend> Broker<H> {
         }
         leaders.retain(|_, node| map.members.get(node).is_some_and(|it| it.kafka.is_some()));
         leaders
+    }
+
+    /// The leaders of the Raft groups that have a replica on a silent node. Only the control group's leader need
+    /// have lost touch with that node, so it may be among them. A large cluster looks at a few of the groups that
+    /// each such node is meant to lead.
+    pub(crate) async fn leaders_beside_silent_nodes(&self, map: &ClusterMap) -> BTreeSet<NodeId> {
+        let silent = Vec::from_iter(map.nodes().filter(|(_, it)| it.silent_since.is_some()));
+        if silent.is_empty() {
+            return BTreeSet::new();
+        }
+        let (ranks, share) = match map.is_large() {
+            true => (1, (ASKED_PARTITIONS_MAX / silent.len()).max(1)),
+            false => (usize::MAX, usize::MAX),
+        };
+        let mut room = BTreeMap::from_iter(silent.iter().map(|it| (it.0, share)));
+        let partitions = map.layout().groups().map(RaftGroupId::first_partition).filter(|&it| {
+            let replicas = map.placement(map.group_of(it)).into_iter().flat_map(|it| &it.replicas);
+            replicas
+                .take(ranks)
+                .any(|node| room.get_mut(node).filter(|it| **it > 0).map(|it| *it -= 1).is_some())
+        });
+        let partitions = partitions.collect();
+        self.leaders(map, partitions).await.into_values().collect()
     }
 
     async fn remote_leaders(&self, map: &ClusterMap, partitions: BTreeSet<PartitionId>) -> Leaders {

@@ -49,6 +49,7 @@ use kore_budget::{ClientMemory, FairPool};
 use tokio::sync::Semaphore;
 
 pub use self::backend::{BrokerBackend, PartitionWatcher, QuotaClass, StagingRequest};
+use self::fetch::LaggingFollowers;
 use self::leaders::LeaderCache;
 use self::map_check::MapCheck;
 pub use self::produce::{ProducedBatch, UnknownOffset, UnpackedBatch};
@@ -70,7 +71,7 @@ const UNPACKED_BYTES_MAX: usize = 128 << 20;
 const UNPACKED_BYTES_MIN: usize = 48 << 20;
 
 /// What an operator can choose about a node's Kafka port. The defaults are Kafka's own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BrokerConfig {
     /// Whether a client that asks for a topic may create it by that.
     pub auto_create: bool,
@@ -82,6 +83,8 @@ pub struct BrokerConfig {
     pub transaction_bytes: usize,
     /// Whether large record batches are logged and stored compressed.
     pub compresses: bool,
+    /// The client IDs that only KafkaJS uses. None of their EndTxns is checked for being a late copy.
+    pub kafkajs_clients: Vec<String>,
 }
 
 impl Default for BrokerConfig {
@@ -94,6 +97,7 @@ impl Default for BrokerConfig {
             offsets_retention,
             transaction_bytes: usize::MAX,
             compresses: true,
+            kafkajs_clients: vec!["kafkajs".into()],
         }
     }
 }
@@ -114,6 +118,7 @@ pub struct BrokerShared {
     held_pages: FairPool,
     unpack_budget: Semaphore,
     leader_cache: LeaderCache,
+    lagging_followers: LaggingFollowers,
     map_check: MapCheck,
     producer_ids: ProducerIdIssuer,
     deferred_inits: DeferredInits,
@@ -134,6 +139,7 @@ impl<H: BrokerBackend> Broker<H> {
             config,
             memory,
             leader_cache: LeaderCache::default(),
+            lagging_followers: LaggingFollowers::default(),
             map_check: MapCheck::default(),
             producer_ids: ProducerIdIssuer::new(),
             deferred_inits: DeferredInits::default(),

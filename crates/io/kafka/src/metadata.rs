@@ -70,7 +70,7 @@ impl<H: BrokerBackend> Broker<H> {
             self.operations(request.include_cluster_authorized_operations, Scope::Cluster, "");
 
         // Any node can change a topic, unless it is cut off from the control group.
-        let (brokers, here) = (self.brokers(&map, &leaders), broker_id(self.backend.id()));
+        let (brokers, here) = (self.brokers(&map, &leaders).await, broker_id(self.backend.id()));
         let others = brokers.iter().map(|it| it.node_id).filter(|&it| !is_sure && it != here);
         let controller = others.choose(&mut rand::rng()).unwrap_or(here);
         let response = MetadataResponse::default()
@@ -81,14 +81,15 @@ impl<H: BrokerBackend> Broker<H> {
         out.send(topics.into_iter().chain(described), |it| response.clone().with_topics(it)).await
     }
 
-    /// Tools wait for every broker that is listed, so one that has fallen silent is not, unless it
-    /// is among the `leaders`.
-    pub(crate) fn brokers(
+    /// Tools wait for every broker that is listed, so one that has fallen silent is not, unless it leads some
+    /// partition. It then coordinates groups too. `leaders` are those that the same response names.
+    pub(crate) async fn brokers(
         &self,
         map: &ClusterMap,
         leaders: &Leaders,
     ) -> Vec<MetadataResponseBroker> {
-        let needed: BTreeSet<_> = leaders.values().copied().chain([self.backend.id()]).collect();
+        let mut needed = self.leaders_beside_silent_nodes(map).await;
+        needed.extend(leaders.values().copied().chain([self.backend.id()]));
         let listed =
             map.nodes().filter(|(id, it)| it.silent_since.is_none() || needed.contains(id));
         listed.filter_map(|(id, member)| broker(id, member)).collect()

@@ -26,8 +26,12 @@ const REQUESTS_MAX: usize = 4;
 /// Runs the SASL exchange, and returns the result of `check` for the user's name and password. It
 /// reads nothing beyond the exchange. A client may name its software only here, so that is returned too.
 ///
+/// `check` gives `None` for a token that is right as far as this node knows, but that cannot be served now. Its
+/// client is told that the exchange is over, and the connection is then closed unread. KafkaJS retries after that,
+/// but takes any failure within the exchange for a wrong password.
+///
 /// A client that sends any other request first gets [`ErrorKind::InvalidData`].
-pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
+pub async fn log_in<T, F: Future<Output = Result<Option<T>, NotAttempted>>>(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     check: impl FnOnce(String, String) -> F,
 ) -> io::Result<(T, UnknownOffset)> {
@@ -57,7 +61,7 @@ pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
         (None, _) if checked.is_ok() => socket.write_u32(0).await?,
         _ => {}
     }
-    Ok((checked.map_err(io::Error::other)?, unknown_offset))
+    Ok((checked.map_err(io::Error::other)?.ok_or(ErrorKind::ConnectionRefused)?, unknown_offset))
 }
 
 /// Returns the credentials, with the header of the request that carried them. After version 0 of

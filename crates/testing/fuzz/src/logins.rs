@@ -43,7 +43,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 fn logs_in_with_sasl(bytes: &[u8]) -> bool {
     let check = |user: String, password: String| {
         let is_own = Token::from(&*password).user() == Some(&user);
-        ready(is_own.then_some(()).ok_or(NotAttempted::from(Invalid::Unauthenticated)))
+        ready(is_own.then_some(Some(())).ok_or(NotAttempted::from(Invalid::Unauthenticated)))
     };
     block_on(kore_kafka::log_in(&mut join(bytes, sink()), check)).is_ok()
 }

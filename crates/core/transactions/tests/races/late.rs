@@ -90,6 +90,42 @@ fn late_offsets_replace_no_later_ones_and_outlive_no_abort() {
     assert!(is_stable(&host));
 }
 
+/// The same client on another connection, if it cannot repeat its offsets.
+fn unrepeating<'a>(producer: &Producer<'a>) -> Producer<'a> {
+    let other = producer.elsewhere();
+    Producer { coordinator: other.coordinator.without_repeated_offsets(true), ..other }
+}
+
+#[test]
+fn a_client_that_cannot_repeat_its_offsets_goes_on_after_an_abort() {
+    let host = Host::new();
+    let producer = Producer::new(&host, "a");
+    let to_group = unrepeating(&producer);
+    for commits in [false, false, true, true, false, true] {
+        producer.begin();
+        assert_eq!(run(to_group.send_offset(false)).and(run(to_group.send_offset(false))), Ok(()));
+        assert_eq!(run(producer.end(commits)), Ok(()));
+    }
+}
+
+#[test]
+fn a_client_that_cannot_repeat_its_offsets_commits_no_late_ones() {
+    for is_on_one_connection in [false, true] {
+        let host = Host::new();
+        let producer = Producer::new(&host, "a");
+        let (late, other) = (unrepeating(&producer), unrepeating(&producer));
+        let live = if is_on_one_connection { &late } else { &other };
+        let send_late = || run(late.send_offset_in(StreamPartition(1), 9, false));
+        producer.begin();
+        run(producer.end(false)).and_then(|()| producer.add(0)).unwrap();
+        assert_eq!(send_late(), Err(MayBeLate), "nobody has announced any");
+        run(producer.end(false)).unwrap();
+        producer.begin();
+        send_late().and_then(|()| repeated(|| run(live.send_offset(false)))).unwrap();
+        assert_eq!(run(producer.end(true)), Err(Fenced));
+    }
+}
+
 #[test]
 fn kafkajs_is_never_deferred_and_commits_no_records_whose_numbers_it_took_back() {
     let host = Host::new();
@@ -100,7 +136,7 @@ fn kafkajs_is_never_deferred_and_commits_no_records_whose_numbers_it_took_back()
     };
     producer.add(0).and_then(|()| run(producer.end(false))).unwrap();
     producer.add(0).and_then(|()| put(0, "a")).unwrap();
-    let producer = producer.elsewhere();
+    let producer = producer.elsewhere().into_kafkajs();
     run(producer.end(true)).unwrap();
 
     producer.add(0).and_then(|()| put(1, "xy")).unwrap();
@@ -117,7 +153,7 @@ fn kafkajs_ends_a_transaction_with_no_staged_record_on_any_connection() {
     run(producer.end(true)).unwrap();
     for commits in [true, false] {
         repeated(|| producer.add(0)).and_then(|()| run(producer.send_offset(false))).unwrap();
-        assert_eq!(run(producer.elsewhere().end(commits)), Ok(()));
+        assert_eq!(run(producer.elsewhere().into_kafkajs().end(commits)), Ok(()));
     }
 }
 
@@ -196,7 +232,7 @@ fn kafkajs_begins_a_transaction_with_offsets_on_any_connection() {
     let events = SequencedEvents { client: ClientKind::KafkaJs, ..lettered(0, "a") };
     producer.add(0).and_then(|()| producer.stage(host.target(0), events)).unwrap();
     run(producer.end(true)).unwrap();
-    let moved = producer.elsewhere();
+    let moved = producer.elsewhere().into_kafkajs();
     moved.begin();
     assert_eq!(repeated(|| run(moved.send_offset(false))).and(run(moved.end(true))), Ok(()));
 }

@@ -2,6 +2,7 @@
 
 mod late;
 mod offsets;
+mod refusals;
 mod rig;
 mod sequences;
 
@@ -41,6 +42,10 @@ impl<'a> Producer<'a> {
         Self { coordinator, connection: ProducerConnection::new(self.host), ..*self }
     }
 
+    fn into_kafkajs(self) -> Self {
+        Self { coordinator: self.coordinator.for_kafkajs(true), ..self }
+    }
+
     fn add(&self, partition: u32) -> Outcome {
         let target = [self.host.target(partition)];
         run(self.coordinator.add_partitions(&self.connection, self.epoch, &target)).map(drop)
@@ -49,9 +54,7 @@ impl<'a> Producer<'a> {
     /// Does what a broker does for a Produce request.
     fn stage(&self, to: StagingTarget, events: SequencedEvents) -> Outcome {
         let open = run(self.coordinator.open_transaction(self.epoch, std::slice::from_ref(&to)))?;
-        if events.client == ClientKind::KafkaJs {
-            run(self.coordinator.note_kafkajs(&open))?;
-        } else if events.client == ClientKind::Repeating {
+        if events.client == ClientKind::Repeating {
             open.check_records(&self.connection, [(&to, events.first_sequence)])?;
         }
         run(open.stage(self.host, &self.connection, &to, events, |_| Ok(()))).map(drop)
@@ -86,7 +89,16 @@ impl<'a> Producer<'a> {
     }
 
     async fn send_offset_of(&self, offset: u64, may_begin: bool) -> Outcome {
-        let partition = StreamPartitionRef { stream: "out".into(), partition: INPUT };
+        self.send_offset_in(INPUT, offset, may_begin).await
+    }
+
+    async fn send_offset_in(
+        &self,
+        partition: StreamPartition,
+        offset: u64,
+        may_begin: bool,
+    ) -> Outcome {
+        let partition = StreamPartitionRef { stream: "out".into(), partition };
         let offset = CommittedOffset::at(Offset(offset));
         let offsets = [TransactionOffset { partition, stream_id: STREAM, offset }];
         self.coordinator
@@ -95,7 +107,7 @@ impl<'a> Producer<'a> {
     }
 
     fn begin(&self) {
-        run(self.coordinator.add_partitions(&self.connection, self.epoch, &[])).unwrap();
+        run(self.coordinator.add_group(&self.connection, self.epoch, "group")).unwrap();
     }
 
     async fn end(&self, commits: bool) -> Outcome {

@@ -5,6 +5,7 @@
 //! not the client uses Kafka's incremental fetch sessions. A client that does use them sends only
 //! what has changed, and is sent only the partitions with something to report.
 
+mod in_step;
 mod lacking;
 mod partition;
 mod partition_set;
@@ -21,6 +22,7 @@ use kore_control::ClusterMap;
 use kore_model::{Name, limits};
 use tokio::time::{Instant, timeout_at};
 
+pub use self::in_step::LaggingFollowers;
 use self::lacking::LackingReads;
 use self::partition::FetchContext;
 use self::partition_set::PartitionSet;

@@ -216,11 +216,14 @@ impl SessionPartition {
         cx: &FetchContext<H>,
     ) -> Option<NodeId> {
         let (Broker { backend, .. }, map) = (cx.broker, cx.map);
+        let is_in_step = |&node: &NodeId| {
+            !cx.broker.is_lagging(map, self.topic_partition.cluster_partition, node)
+        };
         let Some(rack) = cx.rack else {
             let is_live = self.goes_on_from == Some(self.requested.from);
             let better =
                 || backend.better_replica(watcher, self.index_in_watcher, &self.topic_partition);
-            return (cx.may_deal && is_live).then(better).flatten();
+            return (cx.may_deal && is_live).then(better).flatten().filter(is_in_step);
         };
         let is_in_client_rack = |node: &NodeId| {
             map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
@@ -231,7 +234,7 @@ impl SessionPartition {
             && (start..=end).contains(&self.requested.from)
             && !is_in_client_rack(&backend.id());
         live_replicas(map, self.topic_partition.cluster_partition)
-            .find(|node| may_redirect && is_in_client_rack(node))
+            .find(|node| may_redirect && is_in_client_rack(node) && is_in_step(node))
     }
 
     /// Reads one page, and returns whether it fitted. The first record batch of a response is sent
@@ -279,7 +282,7 @@ impl SessionPartition {
         self.lacking_read.take_if(|_| !is_too_large);
         self.retained.end = self.retained.end.max(page.end);
         if page.is_empty() {
-            self.check_idle(cx.broker, from).await?;
+            self.check_idle(cx.broker, cx.map, from).await?;
             self.needs_read = false;
             return Ok(true);
         } else if is_too_large {
@@ -328,7 +331,7 @@ impl SessionPartition {
 
     /// Decides whether a read that found nothing should wait, or return an error.
     ///
-    /// - A replica with no leader may be cut off, and would wait for ever.
+    /// - A replica with no leader may be cut off, and would wait for ever. So would one that has stalled.
     /// - A follower learns of commits late, so a former leader tells its client once to refresh its
     ///   metadata.
     /// - A lagging replica must not call an offset out of range, because the client would then
@@ -336,12 +339,15 @@ impl SessionPartition {
     async fn check_idle<H: BrokerBackend>(
         &mut self,
         broker: &Broker<H>,
+        map: &ClusterMap,
         from: Offset,
     ) -> Result<(), Code> {
         let leader = broker.backend.leader(self.topic_partition.cluster_partition);
         let was_leader =
             std::mem::replace(&mut self.was_leader, leader == Some(broker.backend.id()));
-        if leader.is_none() || (was_leader && !self.was_leader) {
+        let is_lagging =
+            broker.is_lagging(map, self.topic_partition.cluster_partition, broker.backend.id());
+        if leader.is_none() || is_lagging || (was_leader && !self.was_leader) {
             return Err(Code::NotLeaderOrFollower);
         }
         if from > self.retained.end {

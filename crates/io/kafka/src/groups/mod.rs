@@ -81,7 +81,12 @@ fn partition_refs(
     partitions.into_iter().map_while(partition_ref)
 }
 
-pub fn member_identity(member: &str, instance: Option<&str>, generation: i32) -> MemberIdentity {
+/// Whom a commit names, if anybody.
+pub fn committer(member: &str, instance: Option<&str>, generation: i32) -> Option<MemberIdentity> {
+    (generation >= 0 || !member.is_empty()).then(|| member_identity(member, instance, generation))
+}
+
+fn member_identity(member: &str, instance: Option<&str>, generation: i32) -> MemberIdentity {
     let generation = Generation(generation as u32);
     MemberIdentity { member: name(member), instance: instance.map(name), generation }
 }

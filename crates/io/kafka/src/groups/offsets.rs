@@ -18,17 +18,13 @@ use kore_model::group::{GroupError, GroupRequest, GroupResponse, StreamPartition
 use kore_model::{CommittedOffset, Offset};
 use tokio::io::AsyncWrite;
 
-use super::{code, code_of, member_identity, name, partition_refs};
+use super::{code, code_of, committer, name, partition_refs};
 use crate::error::CloseReason;
 use crate::listing::ListingWriter;
-use crate::request::RequestHead;
 use crate::requester::Requester;
 use crate::topic_partition::{partitions_of, text};
 use crate::{Broker, BrokerBackend, TopicPartition};
 
-/// The first version of OffsetFetch in which an error applies to the whole request, and not to each
-/// partition.
-const TOP_LEVEL_ERROR_SINCE: i16 = 2;
 /// The first version of OffsetFetch that may ask about several groups.
 const MANY_GROUPS_SINCE: i16 = 8;
 
@@ -50,8 +46,7 @@ impl<H: BrokerBackend> Broker<H> {
         let offsets = offsets.collect::<BTreeMap<_, _>>().into_iter().collect();
         let generation = request.generation_id_or_member_epoch;
         let identity =
-            member_identity(&request.member_id, request.group_instance_id.as_deref(), generation);
-        let identity = (generation >= 0 || !identity.member.is_empty()).then_some(identity);
+            committer(&request.member_id, request.group_instance_id.as_deref(), generation);
         let commit = GroupRequest::CommitOffsets { is_native: false, identity, offsets };
         // The error is for the refused partitions, or for all if there is no list of them.
         let (error, refused) =
@@ -92,24 +87,23 @@ impl<H: BrokerBackend> Broker<H> {
             let asked =
                 request.topics.map(|it| it.into_iter().map(|it| (it.name, it.partition_indexes)));
             let fetched =
-                self.fetch_offsets(head, &request.group_id, asked.map(Vec::from_iter), is_stable);
+                self.fetch_offsets(&request.group_id, asked.map(Vec::from_iter), is_stable);
             return out.send_whole(fetched.await).await;
         }
         let groups = request.groups.into_iter().unique_by(|it| it.group_id.clone()).collect_vec();
         let groups = stream::iter(groups).then(|group| async move {
             let asked =
                 group.topics.map(|it| it.into_iter().map(|it| (it.name, it.partition_indexes)));
-            let fetched =
-                self.fetch_offsets(head, &group.group_id, asked.map(Vec::from_iter), is_stable);
+            let fetched = self.fetch_offsets(&group.group_id, asked.map(Vec::from_iter), is_stable);
             as_one_of_many(fetched.await).with_group_id(group.group_id)
         });
         out.gather(groups, |all| OffsetFetchResponse::default().with_groups(all)).await
     }
 
-    /// Returns one group's offsets, in the form that the versions for one group have.
+    /// Returns one group's offsets, in the form that the versions for one group have. An error of the whole
+    /// request is also on each partition, because aiokafka reads no other, and resets a partition that is missing.
     async fn fetch_offsets(
         &self,
-        head: &RequestHead,
         group: &str,
         asked: Option<Vec<(TopicName, Vec<i32>)>>,
         requires_stable: bool,
@@ -129,10 +123,7 @@ impl<H: BrokerBackend> Broker<H> {
             Err(error) => Err(error),
         };
         let error = code_of(&result);
-        let mut offsets = BTreeMap::new();
-        if error == 0 || head.version < TOP_LEVEL_ERROR_SINCE {
-            offsets.extend(asked.into_iter().flatten().map(|partition_ref| (partition_ref, None)));
-        }
+        let mut offsets = BTreeMap::from_iter(asked.into_iter().flatten().map(|it| (it, None)));
         if let Ok(GroupResponse::Offsets(found)) = result {
             offsets.extend(
                 found
@@ -145,6 +136,10 @@ impl<H: BrokerBackend> Broker<H> {
                 let is_unstable = unstable.as_ref().is_none_or(|it| it.contains(&partition_ref));
                 let (committed, error) = match error == 0 && is_unstable {
                     true => (None, Code::UnstableOffsetCommit.code()),
+                    // Both send a client to look for the coordinator, but aiokafka knows only one.
+                    false if error == Code::CoordinatorNotAvailable.code() => {
+                        (None, Code::NotCoordinator.code())
+                    }
                     false => (committed, error),
                 };
                 OffsetFetchResponsePartition::default()

@@ -1,19 +1,17 @@
 //! Tells from a Produce request whether its client can be made to repeat one.
 //!
-//! KafkaJS does not say what it is, nor by default does sarama before 1.46. Their requests can differ only
-//! in their settings. A client that is taken for KafkaJS has none of its EndTxns checked, so in doubt it is
-//! taken for sarama. See `journal/late-kafka-requests.md`.
+//! Sarama before 1.46 does not say what it is, nor does KafkaJS. Any client whose requests are like theirs
+//! is held to old sarama's rule, which needs no repeat. Only a setting exempts one as KafkaJS. See
+//! `journal/late-kafka-requests.md`.
 
-use kafka_protocol::messages::ProduceRequest;
 use kore_transactions::ClientKind;
 
-use super::ProducedBatch;
+use super::UnknownOffset;
+use super::produced_batch::ClaimedHeader;
 use crate::request::RequestHead;
 
 /// The last version of Produce that KafkaJS and old sarama know.
 const LAST_OLD_VERSION: i16 = 7;
-/// KafkaJS's default. Sarama's is 10 s.
-const KAFKAJS_TIMEOUT_MS: i32 = 30_000;
 
 /// What a client has called itself in ApiVersions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,26 +25,26 @@ pub enum Software {
 }
 
 impl Software {
-    pub fn kind(
+    pub(super) fn kind(
         self,
         head: &RequestHead,
-        request: &ProduceRequest,
-        first: &ProducedBatch,
+        first: &ClaimedHeader,
+        is_kafkajs: bool,
     ) -> ClientKind {
-        let has_kafkajs_settings = match &*head.client {
-            "kafkajs" => true,
-            "sarama" => false,
-            _ => request.timeout_ms == KAFKAJS_TIMEOUT_MS,
-        };
-        let is_like_kafkajs =
-            head.version == LAST_OLD_VERSION && first.has_latest_time && has_kafkajs_settings;
         match self {
-            _ if head.version > LAST_OLD_VERSION || !first.has_leader_epoch_0 => {
+            _ if head.version > LAST_OLD_VERSION || first.leader_epoch != 0 => {
                 ClientKind::Repeating
             }
+            _ if is_kafkajs => ClientKind::KafkaJs,
             Self::Java | Self::Librdkafka | Self::Other => ClientKind::Repeating,
-            Self::Unnamed if is_like_kafkajs => ClientKind::KafkaJs,
             Self::Unnamed | Self::Sarama => ClientKind::OldSarama,
         }
+    }
+}
+
+impl UnknownOffset {
+    /// Whether the client has named its software.
+    pub(crate) fn is_named(self) -> bool {
+        self.software != Software::Unnamed
     }
 }

@@ -40,18 +40,27 @@ pub struct ProducedBatch {
     /// This is `None` unless the producer is idempotent.
     pub(super) sequence: Option<ProducerSequence>,
     pub(super) is_transactional: bool,
-    /// These two say nothing of the records, but tell some clients apart.
-    pub(super) has_leader_epoch_0: bool,
-    pub(super) has_latest_time: bool,
     count: u32,
     time: Timestamp,
     compression: Compression,
     records: Bytes,
 }
 
-impl ProducedBatch {
-    /// Verifies the header and the checksum. `bytes` must be exactly one record batch.
-    pub fn check(bytes: Bytes) -> Result<Self, KafkaError> {
+/// A record batch's header, which may be wrong in any way.
+pub(super) struct ClaimedHeader {
+    rest: u32,
+    /// It says nothing of the records, but tells some clients apart.
+    pub leader_epoch: i32,
+    checksum: u32,
+    attributes: u16,
+    last_delta: u32,
+    time: Timestamp,
+    /// Its producer is negative unless that is idempotent.
+    pub sequence: ProducerSequence,
+}
+
+impl ClaimedHeader {
+    pub fn read(bytes: &[u8]) -> Result<Self, KafkaError> {
         if bytes.get(FORMAT_AT).is_some_and(|&format| format != FORMAT) {
             return Err(invalid("only version 2 of the record format is known"));
         }
@@ -61,10 +70,23 @@ impl ProducedBatch {
         let (leader_epoch, _format, checksum) =
             (header.get_i32(), header.get_u8(), header.get_u32());
         let (attributes, last_delta) = (header.get_u16(), header.get_u32());
-        let (time, latest_time) = (Timestamp(header.get_u64()), header.get_i64());
-        let (producer, epoch, first) = (header.get_i64(), header.get_i16(), header.get_i32());
-        let count = header.get_u32();
+        let (time, _latest_time) = (Timestamp(header.get_u64()), header.get_i64());
+        let (producer, epoch, first) = (header.get_i64(), header.get_i16(), header.get_u32());
+        let sequence = ProducerSequence { producer, epoch, first, count: header.get_u32() };
+        Ok(Self { rest, leader_epoch, checksum, attributes, last_delta, time, sequence })
+    }
 
+    pub fn is_transactional(&self) -> bool {
+        self.attributes & TRANSACTIONAL_BIT != 0
+    }
+}
+
+impl ProducedBatch {
+    /// Verifies the header and the checksum. `bytes` must be exactly one record batch.
+    pub fn check(bytes: Bytes) -> Result<Self, KafkaError> {
+        let header = ClaimedHeader::read(&bytes)?;
+        let ClaimedHeader { rest, checksum, attributes, last_delta, time, sequence, .. } = header;
+        let ProducerSequence { producer, epoch, first, count } = sequence;
         if rest as usize + LENGTH_ENDS != bytes.len() {
             return Err(invalid("a partition takes one whole record batch at a time"));
         } else if checksum != crc_fast::crc32_iscsi(&bytes[CHECKSUM_ENDS..]) {
@@ -73,7 +95,7 @@ impl ProducedBatch {
             return Err(invalid("a client may not send a control batch"));
         } else if count.checked_sub(1) != Some(last_delta) {
             return Err(invalid("its count of records is wrong"));
-        } else if producer >= 0 && (epoch < 0 || first < 0) {
+        } else if producer >= 0 && (epoch < 0 || (first as i32) < 0) {
             return Err(invalid("it has a producer, but no epoch or sequence"));
         }
         limits::at_most(
@@ -82,15 +104,8 @@ impl ProducedBatch {
             limits::SINGLE_PARTITION_EVENTS,
         )?;
         Ok(Self {
-            sequence: (producer >= 0).then_some(ProducerSequence {
-                producer,
-                epoch,
-                first: first as u32,
-                count,
-            }),
-            is_transactional: attributes & TRANSACTIONAL_BIT != 0,
-            has_leader_epoch_0: leader_epoch == 0,
-            has_latest_time: latest_time > 0,
+            sequence: (producer >= 0).then_some(sequence),
+            is_transactional: header.is_transactional(),
             count,
             time,
             compression: Compression::from_id(attributes & COMPRESSION_BITS)

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::ProduceRequest;
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
+use kafka_protocol::protocol::StrBytes;
 use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Batch, Invalid, Offset};
 use kore_transactions::{
-    ClientKind, ProducerConnection, ProducerEpoch, SequencedEvents, StagedPosition, Transaction,
-    TransactionError,
+    ClientKind, ProducerConnection, ProducerEpoch, SequencedEvents, StagedPosition, StagingTarget,
+    Transaction, TransactionError,
 };
 
 use super::client_kind::Software;
+use super::produced_batch::ClaimedHeader;
 use super::sequence::{PriorSequence, ProducerSequence, RETRY_UNCHANGED, digest};
 use super::{AppendAttempt, ProducedBatch, UnknownOffset};
 use crate::error::KafkaError;
@@ -29,6 +31,9 @@ pub type FoundTransaction = Result<Arc<TransactionalProduce>, KafkaError>;
 
 /// The transaction that a Produce request belongs to.
 pub struct TransactionalProduce {
+    id: StrBytes,
+    /// One for each of the request's partitions, in order. It is `None` if that cannot be staged.
+    batches: Vec<Option<(StagingTarget, ProducerSequence)>>,
     transaction: Transaction,
     style: OffsetStyle,
     client: ClientKind,
@@ -79,43 +84,89 @@ impl<H: BrokerBackend> Broker<H> {
         request: &ProduceRequest,
         unknown: UnknownOffset,
     ) -> FoundTransaction {
-        let id = request.transactional_id.as_ref().map_or("", |it| it.as_str());
-        let coordinator = self.coordinator(id)?;
+        let id = request.transactional_id.clone().unwrap_or_default().0;
+        let coordinator = self.coordinator(&id)?;
         let mut all = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
-        let first = all.next().and_then(|it| it.records.clone()).unwrap_or_default();
-        let first = ProducedBatch::check(first)?;
-        let producer = producer_of(&first)?.0;
-        let client = unknown.software.kind(head, request, &first);
-        let may_write = |name: &str| self.backend.allows(Permission::stream(Right::Write, name));
-        let topics = request.topic_data.iter().filter(|it| may_write(&it.name));
-        let found = topics.flat_map(|topic| {
-            topic.partition_data.iter().filter_map(|it| {
-                let to = TopicPartition::find(map, &topic.name, it.index).ok()?;
-                Some((self.staging_target(map, &to).ok()?, it.records.clone().unwrap_or_default()))
+        let first = all.next().and_then(|it| it.records.as_deref()).unwrap_or_default();
+        let first = ClaimedHeader::read(first)?;
+        let producer = producer_of(Some(first.sequence), first.is_transactional())?.0;
+        let client = unknown.software.kind(head, &first, self.is_kafkajs(head, sender));
+        let batches = request.topic_data.iter().flat_map(|topic| {
+            let may_write = self.backend.allows(Permission::stream(Right::Write, &topic.name));
+            topic.partition_data.iter().map(move |it| {
+                let to = TopicPartition::find(map, &topic.name, it.index).ok();
+                let to = self.staging_target(map, &to.filter(|_| may_write)?).ok()?;
+                Some((to, ClaimedHeader::read(it.records.as_deref()?).ok()?.sequence))
             })
         });
-        let (targets, records): (Vec<_>, Vec<_>) = found.unzip();
+        let batches = Vec::from_iter(batches);
+        let targets = Vec::from_iter(batches.iter().flatten().map(|it| it.0.clone()));
         let transaction = if head.version >= ADDS_PARTITIONS_SINCE {
             coordinator.add_partitions(&sender.connection, producer, &targets).await
         } else {
             coordinator.open_transaction(producer, &targets).await
         };
+        if let Err(TransactionError::Invalid(_)) = transaction {
+            match coordinator.open_transaction(producer, &[]).await {
+                Err(TransactionError::WrongState) => {}
+                open => coordinator.forbid_commit(&open.map_err(error)?).await.map_err(error)?,
+            }
+        }
         let transaction = transaction.map_err(error)?;
-        if client == ClientKind::KafkaJs {
-            coordinator.note_kafkajs(&transaction).await.map_err(error)?;
-        } else if client == ClientKind::Repeating {
-            let records = targets.iter().zip(records).filter_map(|(to, records)| {
-                Some((to, ProducedBatch::check(records).ok()?.sequence?.first))
-            });
+        if client == ClientKind::Repeating {
+            let records = batches.iter().flatten().map(|(to, sequence)| (to, sequence.first));
             transaction.check_records(&sender.connection, records).map_err(error)?;
         }
-        let style = OffsetStyle::of(head, unknown);
-        Ok(Arc::new(TransactionalProduce {
-            transaction,
-            style,
-            client,
-            from: sender.connection.clone(),
-        }))
+        let (style, from) = (OffsetStyle::of(head, unknown), sender.connection.clone());
+        Ok(Arc::new(TransactionalProduce { id, batches, transaction, style, client, from }))
+    }
+
+    /// Saves each of the response's refusals, so that the transaction cannot commit without those records.
+    /// One that cannot be saved gives way to an error on which the client sends its records again.
+    pub(crate) async fn save_refusals(
+        &self,
+        found: &FoundTransaction,
+        response: &mut ProduceResponse,
+    ) {
+        let answers = response.responses.iter_mut().flat_map(|it| &mut it.partition_responses);
+        let mut saved = Ok(());
+        for (nth, answer) in answers.enumerate() {
+            let Some(code) = Code::try_from_code(answer.error_code).filter(|&it| is_final(it))
+            else {
+                continue;
+            };
+            if saved.is_ok() {
+                let found = found.as_deref().map_err(KafkaError::clone);
+                saved = async { self.save_refusal(found?, nth, code).await }.await;
+                saved = saved.or_else(|it| if is_final(it.code) { Ok(()) } else { Err(it) });
+            }
+            if saved.is_err() {
+                (answer.error_code, answer.error_message) = KafkaError::code_and_message(&saved);
+            }
+        }
+    }
+
+    async fn save_refusal(
+        &self,
+        TransactionalProduce { id, batches, transaction, client, .. }: &TransactionalProduce,
+        nth: usize,
+        code: Code,
+    ) -> Result<(), KafkaError> {
+        let added =
+            batches[nth].as_ref().filter(|it| transaction.partitions().any(|to| *to == it.0));
+        let may_split = |count| count > 1 && *client == ClientKind::Repeating;
+        let saved = match (code, added) {
+            // The request is of a transaction that has ended.
+            (Code::InvalidTxnState | Code::InvalidProducerEpoch, _) => Ok(()),
+            (_, Some((to, it)))
+                if code == Code::OutOfOrderSequenceNumber
+                    || (code == Code::MessageTooLarge && may_split(it.count)) =>
+            {
+                transaction.note_owed(self, to, it.first, it.count).await
+            }
+            _ => self.coordinator(id)?.forbid_commit(transaction).await,
+        };
+        saved.map_err(error)
     }
 
     /// Stages one record batch, and returns what to report as its base offset.
@@ -132,8 +183,8 @@ impl<H: BrokerBackend> Broker<H> {
                 "the request has no transactional ID",
             ));
         };
-        let TransactionalProduce { ref transaction, style, client, ref from } = **found;
-        let (producer, first_sequence) = producer_of(produced)?;
+        let TransactionalProduce { ref transaction, style, client, ref from, .. } = **found;
+        let (producer, first_sequence) = producer_of(produced.sequence, produced.is_transactional)?;
         if producer != transaction.producer {
             return Err(Code::InvalidProducerEpoch.into());
         }
@@ -158,12 +209,20 @@ impl<H: BrokerBackend> Broker<H> {
 }
 
 /// The producer of a transactional record batch, and its first sequence number.
-fn producer_of(produced: &ProducedBatch) -> Result<(ProducerEpoch, u32), KafkaError> {
-    let sequence = produced.sequence.filter(|_| produced.is_transactional);
+fn producer_of(
+    sequence: Option<ProducerSequence>,
+    is_transactional: bool,
+) -> Result<(ProducerEpoch, u32), KafkaError> {
+    let sequence = sequence.filter(|it| is_transactional && it.producer >= 0);
     let why = "a request with a transactional ID may have only transactional records";
     let ProducerSequence { producer, epoch, first, .. } =
         sequence.ok_or_else(|| KafkaError::new(Code::InvalidRecord, why))?;
     Ok((ProducerEpoch { id: producer, epoch }, first))
+}
+
+/// Whether a client may give up a record batch that gets this code. Python's do so for a wrong checksum.
+fn is_final(code: Code) -> bool {
+    !code.is_retriable() || code == Code::CorruptMessage
 }
 
 fn error(error: TransactionError) -> KafkaError {

@@ -42,6 +42,9 @@ const INIT_FENCED_SINCE: i16 = 4;
 const FENCED_SINCE: i16 = 2;
 /// The first version of EndTxn and of TxnOffsetCommit in which each transaction has a new epoch.
 const BUMPS_SINCE: i16 = 5;
+/// The last version of TxnOffsetCommit that KafkaJS knows, and the one that kafka-python 2 sends.
+const KAFKAJS_OFFSETS_UNTIL: i16 = 1;
+const KAFKA_PYTHON_OFFSETS: i16 = 2;
 
 impl<H: BrokerBackend> TransactionHost for Broker<H> {
     fn now(&self) -> Timestamp {
@@ -169,13 +172,11 @@ impl<H: BrokerBackend> Broker<H> {
         request: AddOffsetsToTxnRequest,
     ) -> AddOffsetsToTxnResponse {
         let add = async {
-            let coordinator = self.coordinator(&request.transactional_id)?;
+            let coordinator = (self.coordinator(&request.transactional_id)?)
+                .for_kafkajs(self.is_kafkajs(head, sender));
             self.authorize_offsets(&request.group_id)?;
-            let add = coordinator.add_partitions(
-                &sender.connection,
-                producer(request.producer_id, request.producer_epoch),
-                &[],
-            );
+            let producer = producer(request.producer_id, request.producer_epoch);
+            let add = coordinator.add_group(&sender.connection, producer, &request.group_id);
             add.await.map_err(|it| code(&it, head.version >= FENCED_SINCE))
         };
         AddOffsetsToTxnResponse::default()
@@ -215,12 +216,12 @@ impl<H: BrokerBackend> Broker<H> {
         });
         let offsets: Vec<_> = offsets.collect();
         let add = async {
-            let coordinator = self.coordinator(&request.transactional_id)?;
+            let coordinator = (self.coordinator(&request.transactional_id)?)
+                .without_repeated_offsets(head.version == KAFKA_PYTHON_OFFSETS);
             self.authorize_offsets(&request.group_id)?;
             let (member, generation) = (&request.member_id, request.generation_id_or_member_epoch);
             let identity =
-                groups::member_identity(member, request.group_instance_id.as_deref(), generation);
-            let identity = (generation >= 0 || !member.is_empty()).then_some(identity);
+                groups::committer(member, request.group_instance_id.as_deref(), generation);
             let (producer, group) = (
                 producer(request.producer_id, request.producer_epoch),
                 request.group_id.as_str().into(),
@@ -237,7 +238,11 @@ impl<H: BrokerBackend> Broker<H> {
                 .await
                 .map_err(|it| match it {
                     // KafkaJS repeats this request on the same connection after no other code.
-                    TransactionError::MayBeLate => Code::UnknownTopicOrPartition,
+                    TransactionError::MayBeLate if head.version <= KAFKAJS_OFFSETS_UNTIL => {
+                        Code::UnknownTopicOrPartition
+                    }
+                    // This is the only one on which both sarama and franz-go 1.18 do.
+                    TransactionError::MayBeLate => Code::CoordinatorLoadInProgress,
                     other => code(&logged(&request.transactional_id, other), false),
                 })
         };
@@ -262,7 +267,8 @@ impl<H: BrokerBackend> Broker<H> {
     ) -> EndTxnResponse {
         let bumps = head.version >= BUMPS_SINCE;
         let end = async {
-            let mut coordinator = self.coordinator(&request.transactional_id)?;
+            let mut coordinator = (self.coordinator(&request.transactional_id)?)
+                .for_kafkajs(self.is_kafkajs(head, sender));
             if head.is_from_streams_producer() {
                 coordinator = coordinator.for_kafka_streams();
             }
@@ -279,6 +285,10 @@ impl<H: BrokerBackend> Broker<H> {
         } else {
             response
         }
+    }
+
+    pub(crate) fn is_kafkajs(&self, head: &RequestHead, sender: &Sender) -> bool {
+        !sender.is_named && self.config.kafkajs_clients.iter().any(|it| *it == *head.client)
     }
 
     fn authorize_offsets(&self, group: &str) -> Result<(), Code> {

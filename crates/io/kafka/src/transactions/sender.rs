@@ -7,12 +7,16 @@ use std::time::Instant;
 use kore_transactions::{DeferredRequest, ProducerConnection, TransactionHost};
 use parking_lot::Mutex;
 
+use crate::UnknownOffset;
+
 /// How many deferred InitProducerId requests a node remembers. One that is forgotten is deferred again.
 const DEFERRED_INITS_MAX: usize = 1024;
 
 /// A connection on which a transactional producer may send its requests.
 pub struct Sender {
     pub connection: Arc<ProducerConnection>,
+    /// Whether the client has named its software, which KafkaJS never does.
+    pub is_named: bool,
     /// The client sent no such request before this, because it was waiting for its handshake.
     since: Instant,
 }
@@ -23,8 +27,9 @@ pub struct Sender {
 pub struct DeferredInits(Mutex<VecDeque<(Instant, DeferredRequest)>>);
 
 impl Sender {
-    pub fn new(host: &impl TransactionHost) -> Self {
-        Self { connection: ProducerConnection::new(host).into(), since: Instant::now() }
+    pub fn new(host: &impl TransactionHost, client: UnknownOffset) -> Self {
+        let connection = ProducerConnection::new(host).into();
+        Self { connection, is_named: client.is_named(), since: Instant::now() }
     }
 }
 

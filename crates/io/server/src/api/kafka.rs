@@ -27,6 +27,8 @@ use crate::shared::inbox::RequestCost;
 /// The timeout for a request to another node. For Kafka's clients, stale metadata is better than
 /// late.
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// No client waits for a status.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A replica gives up on catching up a little before this.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a record waits for its stream's key placement, before its producer is told to retry.
@@ -142,6 +144,16 @@ impl BrokerBackend for KafkaBackend {
         }
         let (map, client) = (self.map(), self.0.forwarder.client().with_timeout(PEER_TIMEOUT));
         client.leaders_at(&map.members.get(&of)?.address).await.ok()
+    }
+
+    fn status_of(&self, node: NodeId) -> BoxFuture<'static, Option<kore_wire::NodeStatus>> {
+        let (api, map) = (self.0.clone(), self.map());
+        Box::pin(async move {
+            if node == api.node.id {
+                return timeout(STATUS_TIMEOUT, api.status()).await.ok();
+            }
+            api.forwarder.client().with_timeout(STATUS_TIMEOUT).member_status(&map, node).await.ok()
+        })
     }
 
     fn change_count(&self) -> u64 {

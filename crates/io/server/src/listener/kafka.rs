@@ -135,10 +135,18 @@ async fn log_in(
 ) -> io::Result<(MaybeTlsStream, (Principal, UnknownOffset))> {
     let mut socket = node.security.accept(socket).await?;
     let check = async |user: String, password: String| {
-        let is_own = Token::from(&*password).user() == Some(&user);
-        let principal =
-            node.auth.authenticate(is_own.then_some(&password), from, Protocol::Kafka).await?;
-        node.auth.count_connection(&principal).and(Ok(principal))
+        let token = Token::from(&*password);
+        let own = (token.user() == Some(&user)).then_some(&*password);
+        let was_right =
+            || node.view.map().users.get(&user).is_some_and(|it| it.has_token(&token.hash()));
+        match node.auth.authenticate(own, from, Protocol::Kafka).await {
+            Ok(principal) => match node.auth.count_connection(&principal) {
+                Err(why) if why.is_retryable() => Ok(None),
+                counted => counted.and(Ok(Some(principal))),
+            },
+            Err(why) if why.is_retryable() && was_right() => Ok(None),
+            Err(why) => Err(why),
+        }
     };
     let logged_in = kore_kafka::log_in(&mut socket, check).await?;
     Ok((socket, logged_in))

@@ -79,6 +79,10 @@ pub struct ServeArgs {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub kafka_offsets_retention: Option<Duration>,
+    /// The client IDs that only KafkaJS uses. Their transactions are not checked for a late EndTxn,
+    /// which KafkaJS never sends [default: kafkajs]
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    pub kafka_js_clients: Option<Vec<String>>,
     /// Where to serve HTTP (metrics, probes, the JSON API and the console), or `off` [default: port
     /// 7480 beside `--listen`, or a free one if that is taken]
     #[arg(long, value_name = "HOST:PORT")]
@@ -370,6 +374,8 @@ impl ServeArgs {
                 .unwrap_or(usual.offsets_retention),
             transaction_bytes: (memory_limit / TRANSACTION_SHARE) as usize,
             compresses: compresses_events,
+            kafkajs_clients: (self.kafka_js_clients.or(file.kafka_js_clients))
+                .unwrap_or(usual.kafkajs_clients),
         };
         Ok(ServerConfig {
             listen,

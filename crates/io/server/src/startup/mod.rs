@@ -307,7 +307,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
             listener.clone(),
             node.clone(),
             api.clone(),
-            options.kafka,
+            options.kafka.clone(),
         ));
     }
     node.security.set_view(node.view.clone());

@@ -99,6 +99,13 @@ impl BrokerBackend for RigHost {
         None
     }
 
+    fn status_of(
+        &self,
+        _: NodeId,
+    ) -> std::pin::Pin<Box<dyn Future<Output = Option<kore_wire::NodeStatus>> + Send>> {
+        Box::pin(std::future::ready(None))
+    }
+
     fn change_count(&self) -> u64 {
         self.map().version
     }

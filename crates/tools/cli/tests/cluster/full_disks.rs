@@ -7,10 +7,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use kore_local::Options;
-use kore_model::{Batch, NotAttempted, Outcome};
+use kore_model::{Batch, Event, NotAttempted, Outcome};
 
+use crate::kafka::wire::{Wire, fetch, records, result};
 use crate::stored_data::{archive, unpack};
-use crate::support::{Kore, committed, until, volumes};
+use crate::support::{Kore, STREAM, committed, noise, until, volumes};
 
 /// A file system that only the test's own mount namespace has.
 const VOLUME: &str = "/run";
@@ -198,6 +199,26 @@ async fn an_upgraded_node_starts_on_a_full_disk() {
     until("it has started", async || {
         nodes.check().unwrap();
         fs::read_to_string(nodes.log_file(0)).unwrap().contains("replayed the log")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_full_follower_sends_its_kafka_consumers_back_to_the_leader() {
+    let test = "a_full_follower_sends_its_kafka_consumers_back_to_the_leader";
+    let Some(kore) = on_a_small_volume(test, 3, "8MiB").await else { return };
+    let (mut wire, mut next) = (Wire::to(&kore, 2).await, 0);
+    let mut append_and_read = async || {
+        let event = Event { value: Some(noise(500_000).into()), ..kore.event_on(0, "") };
+        kore.client.append(STREAM, event).await.unwrap();
+        let data = wire.fetch(&fetch(&[(0, next)]).with_max_wait_ms(200)).await.remove(0);
+        next += records(&data).len() as i64;
+        result(data.error_code)
+    };
+    until("the follower serves it", async || append_and_read().await.is_ok()).await;
+    until("the follower gives it up", async || {
+        fill_volume();
+        append_and_read().await == Err(kafka_protocol::ResponseError::NotLeaderOrFollower)
     })
     .await;
 }

@@ -40,10 +40,13 @@ async fn requests_that_were_left_on_another_connection_change_no_later_transacti
 
 #[tokio::test]
 async fn old_sarama_repeats_no_produce_and_only_kafkajs_repeats_no_end_txn() {
-    let kore = Kore::start(1).await;
-    for (timeout_ms, late_end) in [(10_000, Err(Code::ConcurrentTransactions)), (30_000, Ok(()))] {
+    let flags = vec!["--kafka-js-clients=billing,till".into()];
+    let kore = Kore::start_with(kore_local::Options { flags, ..Kore::options(1) }).await;
+    let deferred = Err(Code::ConcurrentTransactions);
+    for (client, late_end) in [("sarama", deferred), ("kafkajs", deferred), ("till", Ok(()))] {
         let mut producer = Producer::new(&kore, false).await;
         let mut other = Wire::to(&kore, 0).await;
+        other.client = Some(client);
         producer.add_partition(0).await.unwrap();
         producer.end(false).await.unwrap();
         producer.add_partition(0).await.unwrap();
@@ -54,7 +57,7 @@ async fn old_sarama_repeats_no_produce_and_only_kafkajs_repeats_no_end_txn() {
             bytes[12..16].fill(0);
             bytes[35..43].copy_from_slice(&1_i64.to_be_bytes());
         });
-        appended(other.call(7, &request.with_timeout_ms(timeout_ms)).await).unwrap();
+        appended(other.call(7, &request).await).unwrap();
         assert_eq!(result(other.call(1, &producer.end_request(false)).await.error_code), late_end);
     }
 }
@@ -312,8 +315,12 @@ async fn a_transaction_stages_nothing_for_a_change_stream() {
     request.topic_data[0].name = text("audit");
     let refusal = appended(producer.wire.call(version, &request).await);
     assert_eq!(refusal, Err(Code::InvalidTopicException));
+    assert_eq!(producer.end(true).await, Err(Code::ProducerFenced));
+    producer.end(false).await.unwrap();
     producer.send(0, &events(["paid"])).await.unwrap();
     assert_eq!(producer.end(true).await, Ok(()));
+    let audit = kore.client.end_offset("audit", StreamPartition(0)).await;
+    assert_eq!(audit.unwrap(), Offset(0));
 }
 
 #[tokio::test]

@@ -202,6 +202,44 @@ async fn a_negative_offset_is_kept_for_kafka_and_is_no_position_to_a_native_cons
     assert_eq!(member.call(fetch).await.topics[0].partitions[0].committed_offset, 1);
 }
 
+#[tokio::test]
+async fn a_negative_offset_hides_no_lag() {
+    let kore = Kore::start_with_http(1).await;
+    kore.client.append(STREAM, kore.event_on(0, "paid")).await.unwrap();
+    let mut member = Member::new(&kore, 7).await;
+    until("the group has a coordinator", async || member.commit(-1).await.is_ok()).await;
+    until("it has a lag", async || kore.http(0).metric("kore_group_lag_events").await == 1.0).await;
+}
+
+/// With KIP-848, a consumer that assigns itself partitions has a member ID too.
+#[tokio::test]
+async fn a_member_id_with_a_negative_generation_commits_only_in_an_empty_group() {
+    let kore = Kore::start(1).await;
+    let mut member = Member::new(&kore, 3).await;
+    let mut self_assigned = Member { id: text("own"), ..Member::new(&kore, 3).await };
+    until("the group has a coordinator", async || member.commit(4).await.is_ok()).await;
+    assert_eq!((self_assigned.commit(5).await, member.committed().await), (Ok(()), 5));
+    member.join().await.unwrap();
+    assert_eq!(self_assigned.commit(6).await, Err(Code::UnknownMemberId));
+}
+
+/// aiokafka reads no other error, and takes a missing partition to have no offset.
+#[tokio::test]
+async fn a_node_that_is_not_the_coordinator_says_so_for_each_partition() {
+    let kore = Kore::start(3).await;
+    let topic = OffsetFetchRequestTopic::default().with_name(text(STREAM));
+    let fetch = OffsetFetchRequest::default().with_group_id(text("ledger"));
+    let fetch = fetch.with_topics(Some(vec![topic.with_partition_indexes(vec![0])]));
+    let mut refusals = 0;
+    for node in 0..3 {
+        let answer = Wire::to(&kore, node).await.call(3, &fetch).await;
+        let partition = answer.topics.first().map(|it| it.partitions[0].error_code != 0);
+        assert_eq!(partition, Some(answer.error_code != 0));
+        refusals += i32::from(answer.error_code != 0);
+    }
+    assert!(refusals > 0);
+}
+
 /// An empty list would tell a tool that the groups are gone.
 #[tokio::test]
 async fn a_coordinator_that_cannot_load_its_groups_says_so_instead_of_listing_none() {

@@ -93,5 +93,7 @@ async fn a_client_from_the_future_is_told_which_versions_to_use() {
     wire.socket.write_all(&framed(&[&[0, 18, 0, 99, 0, 0, 0, 18, 0, 0, 0]])).await.unwrap();
     let answer = wire.receive::<ApiVersionsRequest>(0).await;
     assert_eq!(result(answer.error_code), Err(Code::UnsupportedVersion));
-    assert!(answer.api_keys.iter().any(|offer| offer.api_key == ApiKey::ApiVersions as i16));
+    // franz-go would make do with a whole list, and so never hear of the features.
+    let offered = Vec::from_iter(answer.api_keys.iter().map(|offer| offer.api_key));
+    assert_eq!(offered, [ApiKey::ApiVersions as i16]);
 }

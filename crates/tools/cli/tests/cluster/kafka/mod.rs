@@ -2,6 +2,7 @@
 
 pub mod admin;
 mod admin_errors;
+mod broken_links;
 mod exactly_once;
 mod fetching;
 mod greedy_users;
@@ -12,6 +13,7 @@ pub mod kip848;
 mod memory;
 mod patterns;
 pub mod producing;
+mod refusals;
 pub mod security;
 mod starts;
 pub mod topics;

@@ -191,10 +191,9 @@ async fn connections_requests_and_fetched_bytes_are_held_to_their_quotas() {
     let (mut wire, mut second) =
         (SecureWire::log_in(&kore, &token).await, SecureWire::to(&kore).await);
     // It is closed with no error, as a client would give up for good on one.
-    second.call(1, &SaslHandshakeRequest::default().with_mechanism(text("PLAIN"))).await;
-    let message = format!("\0app\0{}", token.expose());
-    second.send(2, &SaslAuthenticateRequest::default().with_auth_bytes(message.into())).await;
-    assert!(second.receive::<SaslAuthenticateRequest>(2).await.is_none());
+    assert_eq!(second.authenticate(format!("\0app\0{}", token.expose())).await, Ok(()));
+    second.send(0, &ApiVersionsRequest::default()).await;
+    assert!(second.receive::<ApiVersionsRequest>(0).await.is_none());
 
     // A second's worth and one more can come at once.
     let began = Instant::now();
@@ -366,6 +365,31 @@ async fn a_transaction_needs_rights_on_its_id_its_topics_and_its_groups() {
     let describe = DescribeTransactionsRequest::default().with_transactional_ids(vec![text("tx")]);
     assert_eq!(other.call(0, &describe).await.transaction_states[0].error_code, ID);
     assert_eq!(other.call(1, &ListTransactionsRequest::default()).await.transaction_states, []);
-    assert_eq!(owner.call(5, &end.with_committed(true)).await.error_code, 0);
+    // Its record was refused, so the transaction can only abort.
+    let commit = owner.call(5, &end.clone().with_committed(true)).await;
+    assert_eq!(result(commit.error_code), Err(Code::ProducerFenced));
+    assert_eq!(owner.call(5, &end.with_committed(false)).await.error_code, 0);
     assert_eq!(kore.end(0).await, Offset(0));
+}
+
+/// KafkaJS takes any failure within the exchange for a wrong password, and stops for good.
+#[tokio::test]
+async fn a_node_without_its_peers_closes_a_users_connection_only_after_the_exchange() {
+    let mut kore = Kore::secured(3).await;
+    let token = kore.create_user("app", "read:stream:*").await;
+    SecureWire::log_in(&kore, &token).await;
+    kore.nodes.kill(1);
+    kore.nodes.kill(2);
+    until("the node is out of touch", async || {
+        let mut wire = SecureWire::log_in(&kore, &token).await;
+        wire.send(0, &ApiVersionsRequest::default()).await;
+        wire.receive::<ApiVersionsRequest>(0).await.is_none()
+    })
+    .await;
+
+    let mut wire = SecureWire::to(&kore).await;
+    wire.call(1, &SaslHandshakeRequest::default().with_mechanism(text("PLAIN"))).await;
+    let wrong = format!("\0app\0{}", Token::new("app", [0; 32]).expose());
+    wire.send(2, &SaslAuthenticateRequest::default().with_auth_bytes(wrong.into())).await;
+    assert!(wire.receive::<SaslAuthenticateRequest>(2).await.is_none());
 }

@@ -24,8 +24,8 @@ pub struct Producer {
     pub wire: Wire,
     name: &'static str,
     is_new: bool,
-    id: ProducerId,
-    epoch: i16,
+    pub id: ProducerId,
+    pub epoch: i16,
     sequences: [i32; Kore::PARTITIONS as usize],
 }
 

@@ -17,7 +17,7 @@ async fn pay(by: &mut Producer, member: Option<&Member>, offset: i64) -> Result<
 }
 
 #[tokio::test]
-async fn unnamed_offsets_are_refused_from_the_first_member_on_even_after_a_restart() {
+async fn unnamed_offsets_are_refused_from_the_first_member_on_even_after_a_restart_or_a_deletion() {
     let mut kore = Kore::start(1).await;
     let (mut wire, mut member) = (Wire::to(&kore, 0).await, Member::default());
     let mut producer = Producer::new(&kore, true).await;
@@ -38,6 +38,26 @@ async fn unnamed_offsets_are_refused_from_the_first_member_on_even_after_a_resta
     assert_eq!(pay(&mut producer, None, 3).await, Err(Code::UnknownMemberId));
     assert_eq!(producer.end(true).await, Err(Code::ProducerFenced));
     assert_eq!((kore.end(1).await, committed(&mut producer.wire).await), (Offset(2), 2));
+
+    kore.client.delete_group(GROUP).await.unwrap();
+    let mut producer = Producer::new(&kore, false).await;
+    assert_eq!(pay(&mut producer, None, 3).await, Err(Code::UnknownMemberId));
+}
+
+#[tokio::test]
+async fn a_member_id_with_a_negative_generation_is_unnamed_only_in_an_empty_group() {
+    let kore = Kore::start(1).await;
+    let (mut producer, self_assigned) = (Producer::new(&kore, true).await, Member(text("own"), -1));
+    assert_eq!(pay(&mut producer, Some(&self_assigned), 1).await, Ok(()));
+    let mut member = Member::default();
+    member.join(&mut producer.wire, &[0]).await;
+    kore.client.accept_unnamed_offsets(GROUP, true).await.unwrap();
+    let fenced = Member(member.0.clone(), -1);
+    assert_eq!(pay(&mut producer, Some(&fenced), 2).await, Err(Code::IllegalGeneration));
+    member.leave(&mut producer.wire).await;
+    assert_eq!(pay(&mut producer, Some(&self_assigned), 2).await, Ok(()));
+    kore.client.accept_unnamed_offsets(GROUP, false).await.unwrap();
+    assert_eq!(pay(&mut producer, Some(&self_assigned), 3).await, Err(Code::UnknownMemberId));
 }
 
 #[tokio::test]
