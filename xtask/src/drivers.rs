@@ -18,13 +18,12 @@ pub fn install(sh: &Shell) -> Result<()> {
 }
 
 fn franz_go(sh: &Shell) -> Result<()> {
-    let built = tools::go_build(
-        sh,
-        "crates/testing/kafka-clients/drivers/go",
-        ".",
-        &Path::new(HOME).join("franz-go"),
-    );
-    built.map(drop).context("build franz-go's driver, which needs Go 1.26 or later")
+    for (module, program) in [("go", "franz-go"), ("old-go", "old-franz-go")] {
+        let module = format!("crates/testing/kafka-clients/drivers/{module}");
+        tools::go_build(sh, &module, ".", &Path::new(HOME).join(program))
+            .context("build franz-go's driver, which needs Go 1.26 or later")?;
+    }
+    Ok(())
 }
 
 fn java(sh: &Shell) -> Result<()> {
@@ -34,7 +33,7 @@ fn java(sh: &Shell) -> Result<()> {
         sh.current_dir().join(HOME).join("java"),
     )?;
     let all = jars.join("*");
-    let sources = ["Connectors", "Driver", "Invoices", "Totals", "Transfers"]
+    let sources = ["Closer", "Connectors", "Driver", "Invoices", "Totals", "Transfers"]
         .map(|class| format!("crates/testing/kafka-clients/drivers/java/{class}.java"));
     Ok(cmd!(sh, "javac -proc:none -Xlint:all,-path -Werror -cp {all} -d {jars} {sources...}")
         .run()?)
@@ -55,6 +54,7 @@ fn python(sh: &Shell) -> Result<()> {
     sh.remove_path(&home)?;
     cmd!(sh, "python3 -m pip install -qq --target {home} -r {requirements}").run()?;
     sh.copy_file(source.join("transfers.py"), &home)?;
+    sh.copy_file(source.join("quirks.py"), &home)?;
     Ok(sh.copy_file(source.join("driver.py"), home)?)
 }
 

@@ -6,6 +6,7 @@
 mod applications;
 mod member;
 mod mishaps;
+mod quirks;
 mod secured;
 mod story;
 mod tools;
@@ -37,7 +38,7 @@ struct Args {
     /// Play only the part with security on
     #[arg(long)]
     only_secured: bool,
-    /// Play only Kafka Streams, Connect and the transactions under crashes
+    /// Play only Kafka Streams, Connect, the transactions under crashes and the clients' quirks
     #[arg(long, conflicts_with_all = ["only", "only_secured"])]
     only_applications: bool,
     /// Where the clients are installed
@@ -89,12 +90,17 @@ fn main() -> Result<()> {
         let (options, logs) = prepare("-transactions")?;
         runtime.block_on(transactions::play(options, &args.drivers, &logs))
     };
+    let quirks = || {
+        let (options, logs) = prepare("-quirks")?;
+        runtime.block_on(quirks::play(options, &args.drivers, &logs))
+    };
     // They spend most of their time waiting for timers, so they run side by side. Each cluster has a
     // thread, because starting a node blocks it.
     let casts = thread::scope(|scope| {
         let mut others = Vec::new();
         if !args.only_secured && args.only.is_empty() {
-            others = vec![scope.spawn(applications), scope.spawn(transactions)];
+            others =
+                vec![scope.spawn(applications), scope.spawn(transactions), scope.spawn(quirks)];
         }
         let mut casts = stories()?;
         for other in others {

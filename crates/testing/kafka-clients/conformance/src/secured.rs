@@ -1,15 +1,20 @@
 //! The clients that can log in, on a secured cluster of their own: SASL/PLAIN over TLS.
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use kore_client::{Grant, Quotas, Token};
-use kore_drivers::{Client, Drivers, Login};
+use kore_drivers::{Client, Drivers, Isolation, Login, Role};
 use kore_local::{Cluster, Options};
+use kore_model::{Event, Retention};
 
+use crate::member::Member;
 use crate::story::Story;
 use crate::{Cast, wait};
+
+/// Long enough for KafkaJS to dial the lone node, and for that to give up waiting for its peers.
+const ALONE_FOR: Duration = Duration::from_secs(15);
 
 /// Each client is a user with rights on its own topic and groups, and nothing else.
 pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) -> Result<Cast> {
@@ -53,6 +58,14 @@ pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path
     let has_intruders = !cast.stories.is_empty();
     cast.spare_slow_clients(clients);
     cast.lose_node(&mut cluster, 0).await?;
+    if clients.contains(&Client::Kafkajs) {
+        let grants = ["read:stream:lone", "read,write:group:lone"].map(Grant::parse);
+        let grants = grants.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
+        let (token, _) = kore.create_user("lone", grants, Quotas::default()).await?;
+        let drivers = as_user("lone", &token);
+        let outcome = wait::within(meet_lone_node(&mut cluster, &drivers, &kore)).await;
+        cast.judge("kafkajs", "goes on after it has logged in at a node without peers", outcome);
+    }
     cluster.check()?;
     let mut audit = String::new();
     for node in 0..cluster.nodes() {
@@ -65,4 +78,33 @@ pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path
     ensure!(!has_intruders || audit.contains("idler"), "no refusal is in the audit log");
     ensure!(!audit.contains(token.expose()), "a token is in the audit log");
     Ok(cast)
+}
+
+/// After a stop of all nodes, one starts before the others. It can let no user in.
+async fn meet_lone_node(
+    cluster: &mut Cluster,
+    drivers: &Drivers,
+    kore: &kore_client::Client,
+) -> Result<()> {
+    kore.create_stream("lone", Some(1), Retention::default()).await?;
+    let role = Role::Consume { group: "lone", isolation: Isolation::ReadCommitted };
+    let child = drivers.start("lone", Client::Kafkajs, "lone", role)?;
+    let mut member = Member::new(Client::Kafkajs, child);
+    let mut deliver = async || {
+        kore.append("lone", Event::new("key", "paid")).await?;
+        let end = kore.end_offset("lone", kore_model::StreamPartition(0)).await?;
+        wait::until(async || {
+            let is_last = member.got().last().is_some_and(|it| it.offset.0 + 1 == end.0);
+            ensure!(is_last, "it lacks the last event, and {:?}", member.check());
+            Ok(())
+        })
+        .await
+    };
+    deliver().await?;
+    cluster.kill_all();
+    cluster.restart(0)?;
+    tokio::time::sleep(ALONE_FOR).await;
+    (1..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
+    cluster.wait_ready()?;
+    deliver().await
 }

@@ -48,6 +48,8 @@ func main() {
 		transact(brokers, topic)
 	case "transfers":
 		transfers(brokers, topic)
+	case "epochs":
+		epochs(brokers, topic)
 	case "relay":
 		relay(brokers, topic, rest[0], rest[1])
 	case "pause":

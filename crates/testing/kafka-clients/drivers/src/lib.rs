@@ -7,7 +7,9 @@
 mod child;
 mod client;
 pub mod lines;
+mod quirks;
 mod transactions;
 
 pub use child::Child;
 pub use client::{Client, Codec, Drivers, Isolation, Login, Role};
+pub use quirks::Quirk;
