@@ -14,7 +14,7 @@ import (
 func main() {
 	brokers, name, forever := strings.Split(os.Args[1], ","), os.Args[2], context.Background()
 	session, err := kgo.NewGroupTransactSession(kgo.SeedBrokers(brokers...), kgo.ConsumerGroup(name),
-		kgo.TransactionalID(name), kgo.ConsumeTopics(name), kgo.DefaultProduceTopic(name))
+		kgo.TransactionalID(name+"-id"), kgo.ConsumeTopics(name), kgo.DefaultProduceTopic(name))
 	check(err)
 	// The session may also abort by itself, if its heartbeat fails.
 	for end, hasCommitted := kgo.TryAbort, false; !hasCommitted; end = kgo.TryCommit {
