@@ -6,7 +6,7 @@ mod committer;
 mod consumer;
 mod coordinator;
 mod dead_letter;
-mod letter_survey;
+mod letter_owners;
 mod position;
 mod processor;
 mod read_ahead;

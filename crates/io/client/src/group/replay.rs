@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use super::consumer::is_transient;
-use super::letter_survey::{Offsets, Place};
+use super::letter_owners::{Offsets, Place};
 use super::{Consumer, DeadLetter};
 use crate::{Client, ConsumerRecord, Error};
 
@@ -73,7 +73,7 @@ impl Client {
         };
         let mut consumer = join(&group).await?;
         let replaying = async {
-            let mut letters = self.survey_letters(&dead_letters).await?;
+            let mut letters = self.letter_owners(&dead_letters).await?;
             let owner = letters.choose_owner(owner)?;
             let own_group = Name::from(format!("{group}.{owner}"));
             if letters.is_shared() {

@@ -22,7 +22,7 @@ pub(super) type Offsets = BTreeMap<StreamPartition, Offset>;
 pub(super) type Place = (StreamPartition, Offset);
 
 /// The letters that a stream had at one time.
-pub(super) struct LetterSurvey {
+pub(super) struct LetterOwners {
     pub starts: Offsets,
     pub ends: Offsets,
     /// Where each group's letters are, in order.
@@ -30,7 +30,7 @@ pub(super) struct LetterSurvey {
 }
 
 impl Client {
-    pub(super) async fn survey_letters(&self, name: &Name) -> Result<LetterSurvey, Error> {
+    pub(super) async fn letter_owners(&self, name: &Name) -> Result<LetterOwners, Error> {
         let partitions = (0..self.stream(name).await?.partitions).map(StreamPartition);
         let all =
             |start| partitions.clone().map(move |partition| ReadPosition { partition, start });
@@ -42,7 +42,7 @@ impl Client {
         while let Some(runs) = reads.try_next().await? {
             runs.into_iter().for_each(|(owner, it)| by_owner.entry(owner).or_default().extend(it));
         }
-        Ok(LetterSurvey { starts, ends, by_owner })
+        Ok(LetterOwners { starts, ends, by_owner })
     }
 
     async fn owners_in(
@@ -71,7 +71,7 @@ impl Client {
     }
 }
 
-impl LetterSurvey {
+impl LetterOwners {
     pub fn is_shared(&self) -> bool {
         self.by_owner.len() > 1
     }
