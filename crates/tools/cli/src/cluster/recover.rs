@@ -44,7 +44,7 @@ pub struct Recover {
     #[arg(long)]
     yes: bool,
     /// How long to wait for the rebuilt groups to serve
-    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = kore_wire::json::duration::parse)]
     wait: Duration,
 }
 
