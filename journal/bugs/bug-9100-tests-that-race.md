@@ -17,6 +17,7 @@ The other races were found by reading.
 | Streams | A second read of the changelog could reach a replica that had not compacted. | One read serves both checks. |
 | the group tool | The lag was asked once, after a last save that has no retry. | It must reach 0 before the consumer leaves. |
 | the libraries' pauses | They were compared, though a busy machine does not starve all alike. | The share of time that a driver waited for a core does not count. The ceiling of 5 s stays. |
+| a full log's vote | In a chance election, the test's own deletes could spend the reserve. | It then frees the disk and begins again, five times at most. |
 | detours | Each claim had to come within 3 s. | A late one begins another try. |
 
 These could pass with nothing checked.

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use kore_local::Options;
@@ -146,26 +147,34 @@ async fn a_replica_whose_log_has_run_out_of_room_still_votes() {
     kore.nodes.kill(1);
     let key = kore.key_on(0, "order");
     kore.client.put(key.clone(), "paid").await.unwrap();
-    until("the node has its reserve", async || size("log-reserve") > 0).await;
-    // It ends with the test's own process.
-    std::thread::spawn(|| {
-        loop {
-            fill_volume();
-            std::thread::sleep(Duration::from_millis(20));
-        }
-    });
     let impatient = kore.client.with_timeout(Duration::from_secs(3));
     let absent = Vec::from_iter((0..40).map(|nth| kore.key_on(0, &format!("{nth:0500}"))));
     let delete = || absent.iter().cloned().fold(Batch::new(), Batch::delete);
-    until("the log has stalled", async || {
-        while matches!(impatient.commit_outcome(delete()).await, Outcome::Committed(_)) {}
-        size("log-reserve") <= 1 << 20
-    })
-    .await;
-
-    kore.nodes.kill(0);
-    kore.nodes.restart(0).unwrap();
-    assert_eq!(kore.value(&key).await.unwrap(), "paid");
+    // A busy machine may cause an election meanwhile, in which the deletes spend the reserve's last part too.
+    for _ in 0..5 {
+        until("the node has its reserve", async || size("log-reserve") >= 2 << 20).await;
+        let (stop, stopped) = mpsc::channel::<()>();
+        let filling = std::thread::spawn(move || {
+            while stopped.recv_timeout(Duration::from_millis(20)) == Err(RecvTimeoutError::Timeout)
+            {
+                fill_volume();
+            }
+        });
+        until("the log has stalled", async || {
+            while matches!(impatient.commit_outcome(delete()).await, Outcome::Committed(_)) {}
+            size("log-reserve") <= 1 << 20
+        })
+        .await;
+        if size("log-reserve") > 3 << 18 {
+            kore.nodes.kill(0);
+            kore.nodes.restart(0).unwrap();
+            return assert_eq!(kore.value(&key).await.unwrap(), "paid");
+        }
+        drop(stop);
+        filling.join().unwrap();
+        fs::remove_file(Path::new(VOLUME).join("filler")).unwrap();
+    }
+    panic!("the log never kept the last part of its reserve for an election");
 }
 
 /// The log alone would take all that the other program has left.
