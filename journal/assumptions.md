@@ -84,6 +84,8 @@ If all machines are paused and their wall clocks are then put right, that reads 
 | Clocks come back behind. | [Bug 1610](bugs/bug-1610-clocks-come-back-behind.md). New boot IDs show that there was a stop. |
 | A reader needs the date of an event from a doubt. | [Bug 2603](bugs/bug-2603-events-of-a-doubt-are-dated-early.md). |
 | A chosen ID is sent after its time. | It is too old: see [first-send](first-send.md). |
+| One clock jumps while the other machines reboot. | Nothing is served: see [bug 9406](bugs/bug-9406-lone-clock-jumps.md). |
+| A first site is paused, and some clock shows it. | Its lease ends: see [bug 9402](bugs/bug-9402-paused-site-outlives-its-lease.md). |
 | An image of the nodes' memory runs on their tier. | [Bug 2210](bugs/bug-2210-image-of-memory-deletes-objects.md). |
 
 ## An independent review

@@ -60,7 +60,8 @@ A request may begin under the lease and end after it, as in a node that was paus
 - No two copies of a standby's directory run. They would have the same seat. Nor is a location copied: a request in a replica of the bucket stops nobody.
 - Nobody promotes between `forget` with no location and the next time that `follow` has reached the store and every node. The store still says that the terms are obeyed,
   [unless the standby reaches the site](bugs/bug-9403-promotion-after-a-bare-forget.md). If it does not, the run reads to both like one with no `forget`.
-- No node goes back to a disk from before the terms. `recover` alone does not take them back: every node had them, and the control group's leader logs its node's map if that is newer.
+
+A node with a disk from before the terms is no exception, since it gets the map from its peers before it leads: `a_node_with_a_disk_from_before_the_standby_serves_nothing_without_the_lease`. Nor does `recover` take them back: every node had them, and the control group's leader logs its node's map if that is newer.
 
 ## Several locations
 

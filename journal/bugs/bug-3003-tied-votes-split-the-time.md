@@ -1,19 +1,18 @@
-# Bug 3003: tied votes keep the time of a large cluster split
+# Bug 3003: tied votes kept the time of a large cluster split
 
-**Open for clusters of over 64 nodes. Batches with chosen IDs can be refused until an operator accepts the clocks.**
+**A node passes on that some majority has had its time, and no vote ends before such a time.**
 
 **Who found it.** Seed 93007333 with `--transactions`, on `ccc60db2`.
 
 **How it showed.** Four machines of six were paused with their clocks for 1.2 s. Three then stayed that far behind the others. A client dated a batch by its home, which was ahead, and the partition of its ID refused every copy as from the future.
+After a minute the side that was behind stepped to the wall clocks, which put the other side ahead by the pause.
 
-**Cause.** A node follows the upper median of its neighbours, or one neighbour that a majority has agreed with. A node that is ahead and has exactly half of its votes keeps its time, but has no majority, so no neighbour follows it.
+**Cause.** A node follows the upper median of its neighbours, or one neighbour that a majority has agreed with. A node that is ahead and has exactly half of its votes keeps its time, but has no majority, so no neighbour followed it.
 
-**Fix.** In a cluster of up to 64 nodes, all now vote with each other, so a tie moves all of them forward. Larger ones have no fix.
-Nodes could relay that half of some neighbourhood has had a time, and all follow that. It was not built, because two fast clocks would then move the whole cluster forward, and a wait is the lesser harm.
-What is left to try is a set of voters that all nodes share, such as the control group's.
+**Fix.** In a cluster of up to 64 nodes, all vote with each other. In any, heartbeats carry the last agreement that a node has heard of from peers that have its time. That trusts nothing new: one majority could overrule a neighbour before. A node takes no step to the wall clocks while it hears a later time.
 
-**It could also date events ahead.** After a minute the side that was behind stepped to the wall clocks. All nodes take a step, so the other side was then ahead by the pause (seeds 9000320 with `--mixed`, and 8703028 with `--backups --indexed`). A node now takes no step while it hears a later time. One that hears only its own side still can, which is argued. Seed 9000320 still fails, as no transaction commits while the time stays split; we did not trace that further.
+**What was rejected.** Relaying that half of a neighbourhood has had a time would let two fast clocks move the whole cluster. The control group's voters would be as few, and would each need a heartbeat from every node.
 
-**Cost.** None.
+**Cost.** A few bytes in each heartbeat. A neighbourhood whose clocks are fast now passes tied nodes too: see [bug 3104](bug-3104-fast-minority.md).
 
-**Test.** `a_paused_neighbourhood_comes_to_agree_with_neighbours_whose_votes_are_tied` is expected to fail. It first shows that a small cluster agrees, and that accepting the clocks helps.
+**Test.** `a_paused_neighbourhood_comes_to_agree_with_neighbours_whose_votes_are_tied`.

@@ -17,3 +17,5 @@ The simulator still gives half of its clusters few neighbours, so that it tests 
 
 **What remains.** In a large cluster no node may keep in touch with all the others. A node that is behind its neighbour's majority then sees the same whether that majority is fast or its own was paused, and in the second case it must follow, or it would show expired keys for ever.
 A vote among any bounded set of nodes is lost to a minority of the cluster that is most of that set. To dispute each such pull was weighed, and not built: a node with mostly fast neighbours follows them by under 10 ms at a time, and has no pull to dispute.
+Adding up such small pulls would not do either. A log counts time as measured if any one replica has measured it, so one fast replica would still age its keys. And one slow clock would keep every partition in dispute.
+What is left to try is to age a log by the median of its replicas' clocks. The control group's voters are no better as a source, since two fast clocks would be their majority.

@@ -8,5 +8,5 @@
 - **Wrong guesses.** Two accepts in one epoch were not the cause. Setting the date by the later bound left the seed 145 ms ahead, at a node that had believed the stop for itself.
 - **Fix.** The rule above. It only widens the bounds, which the wall clocks and the next votes narrow.
 - **Cost.** An accept can set the elapsed time back by as much as the nodes differed, and keys then live that much longer.
-- **What is left.** A node that is over a second later than the accepting one, or that learns of the accept from a log before any heartbeat, still adds the step to its own time until it is outvoted. That is argued, and was not seen.
+- **What is left.** A node that is over a second later than the accepting one, or that learns of the accept from a log before any heartbeat, still adds the step to its own time until it is outvoted. That is argued, and was not seen. In the model, such a node ends no lifetime early, since a follower checks its stamps: `a_node_that_is_ahead_when_the_others_accept_the_clocks_ends_no_lifetime_early`.
 - **Tests.** `accepting_the_clocks_by_wide_bounds_puts_no_peer_ahead_of_them` and `accepting_the_clocks_puts_no_peer_with_a_later_time_ahead_of_them`.

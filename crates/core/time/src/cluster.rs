@@ -11,14 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::{ClockBounds, ClockReading};
 use crate::companions::{Companions, Pause, SavedCompanions};
-use crate::heartbeat::{AGREEMENT, Estimate, Source, WallView};
+use crate::heartbeat::{AGREEMENT, Estimate, Findings, Source};
 use crate::lone_clock::{self, LoneDoubt};
 use crate::outvoted::OutvotedClock;
 use crate::rival::RivalMajority;
 use crate::ties::{Middle, Ties, WallOffset};
 use crate::{
     AGREEMENT_SPREAD, ClockReport, GAP_MIN, HEARING_TIME, Heard, LEAP_MIN, Leaps, LoggedTime,
-    NodeTime, PAUSE_MIN, SLACK, TOLERANCE, TimeBounds, millis, span,
+    NodeTime, PAUSE_MIN, PeerClock, SLACK, TOLERANCE, TimeBounds, millis, span,
 };
 
 /// Cluster time loses a millisecond in each of these periods while the wall clocks are a little behind.
@@ -57,6 +57,8 @@ pub struct ClusterClock {
     rival: RivalMajority,
     ties: Ties,
     outvoted: OutvotedClock,
+    /// See [`Findings::relayed`].
+    relayed: Timestamp,
     /// Set while the time rests on one machine, whose clock may have gone wrong while the others were off.
     lone_doubt: Option<LoneDoubt>,
     /// When the clocks were first compared, which takes a peer unless we have none.
@@ -158,8 +160,14 @@ impl ClusterClock {
         let time = self.ours.map(|ours| ours.map(|clock| clock.at(now)));
         let own_wall = ClockBounds::exactly(ClockReading::new(wall, now));
         let suspects_a_pause = self.outvoted.suspects_a_pause(own_wall, is_synchronised);
-        let walls = WallView { offset: self.ties.confirmed, suspects_a_pause };
-        ClockReport { wall, is_synchronised, time, woke: self.woke, boot: self.boot, walls }
+        let outvoted_by = self.ours.map_or(Duration::ZERO, |it| self.outvoted.lead_over(&it));
+        let findings = Findings {
+            offset: self.ties.confirmed,
+            suspects_a_pause,
+            outvoted_by,
+            relayed: self.relayed,
+        };
+        ClockReport { wall, is_synchronised, time, woke: self.woke, boot: self.boot, findings }
     }
 
     /// Returns cluster time, once it has been known. A node `may_begin` it from the wall clocks if it was
@@ -224,6 +232,7 @@ impl ClusterClock {
             _ => note_agreement(&mut ours, heard, self.leapt, &mut self.companions),
         };
         self.outvoted.note_agreement(agreed);
+        self.relayed = relayed_agreement(&ours, heard);
         // Our wall clock was not paused with the peer that we copied.
         let is_borne_out =
             ours.source == Source::Copy && heard.own_wall().distance(ours.date()) <= GAP_MIN;
@@ -242,7 +251,7 @@ impl ClusterClock {
             .then(|| self.follow_walls(&mut ours, heard, are_fresh && !is_tied));
         self.ties.note_offset(offset.flatten(), agreed, now);
         let may_lack_a_pause = self.outvoted.suspects_a_pause(heard.own_wall(), heard.wall.1)
-            || heard.peers.iter().any(|it| it.walls.suspects_a_pause);
+            || heard.peers.iter().any(|it| it.findings.suspects_a_pause);
         // The pause would count as a part of the next stop.
         ours.was_synchronised &= !may_lack_a_pause;
         if ours.leaps.total_ms() != before.leaps.total_ms() {
@@ -457,7 +466,11 @@ fn vote(before: Estimate, heard: &Heard, ties: &mut Ties) -> Estimate {
         it.source == Source::Own && is_known(it) && reached - voted.latest.at(heard.now) > LEAP_MIN
     };
     let outrun = |voted| {
-        let ahead = all.clone().filter(|it| has_outrun(it, voted));
+        // That majority may be further away, behind nodes whose own votes are tied.
+        let relayed =
+            |peer: &PeerClock| Some(Estimate { agreed: peer.findings.relayed, ..peer.time? });
+        let relayed = heard.peers.iter().filter_map(relayed);
+        let ahead = all.clone().chain(relayed).filter(|it| has_outrun(it, voted));
         ahead.map(|it| it.elapsed).fold(voted, ClockBounds::later)
     };
     let accepted =
@@ -567,6 +580,17 @@ fn believe_stop(ours: &mut Estimate, heard: &Heard) {
     (ours.elapsed, ours.source) = (time.later(ours.elapsed), Source::Own);
 }
 
+/// The latest elapsed time at which a peer that has our time knows that some majority had it.
+fn relayed_agreement(ours: &Estimate, heard: &Heard) -> Timestamp {
+    let of = |peer: &PeerClock| {
+        let agrees = |it: &Estimate| {
+            it.source == Source::Own && it.elapsed.distance(ours.elapsed) <= PAUSE_MIN
+        };
+        Some(peer.time.filter(agrees)?.agreed.max(peer.findings.relayed))
+    };
+    heard.peers.iter().filter_map(of).max().unwrap_or_default()
+}
+
 /// Notes how lately a majority has had our time, and returns when that was. Copies and floors count
 /// only if every voter has it, because one that is silent may have run through a pause or a stop of
 /// the rest. A heartbeat from before we `leapt` may have been sent in the middle of our pause.
@@ -595,7 +619,6 @@ fn note_agreement(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::PeerClock;
 
     const START: Timestamp = Timestamp(1 << 40);
     const PAUSE: Duration = Duration::from_secs(30);
@@ -616,7 +639,7 @@ mod tests {
                 time,
                 woke,
                 boot,
-                walls: WallView::default(),
+                findings: Findings::default(),
             };
             report.read(now, Duration::ZERO, now)
         });
@@ -674,7 +697,7 @@ mod tests {
                 time,
                 woke,
                 boot,
-                walls: WallView::default(),
+                findings: Findings::default(),
             };
             let peers = [&[running.read(now, Duration::ZERO, now)], stopped].concat();
             let heard = Heard { now, wall: (wall, true), peers, ..before.clone() };
@@ -694,7 +717,7 @@ mod tests {
             time,
             woke: Timestamp(0),
             boot: 1,
-            walls: WallView::default(),
+            findings: Findings::default(),
         }
         .read(after, now - after, now)
     }
@@ -735,7 +758,7 @@ mod tests {
                         time,
                         woke,
                         boot,
-                        walls: WallView::default(),
+                        findings: Findings::default(),
                     };
                     report.read(now, Duration::ZERO, now)
                 };

@@ -50,16 +50,20 @@ pub struct ClockReport {
     pub(crate) woke: Timestamp,
     /// The machine's boot ID, which names its monotonic clock. It is 0 if unknown.
     pub(crate) boot: u64,
-    pub(crate) walls: WallView,
+    pub(crate) findings: Findings,
 }
 
-/// What a node has made of the wall clocks.
+/// What a node has made of the other clocks.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct WallView {
-    /// The last after which a majority still had its time.
+pub(crate) struct Findings {
+    /// The wall clocks' last offset after which a majority still had its time.
     pub offset: Option<WallOffset>,
     /// See [`crate::outvoted::OutvotedClock::suspects_a_pause`].
     pub suspects_a_pause: bool,
+    /// How far its own clock is ahead of its time, if it ran through that lead and was outvoted.
+    pub outvoted_by: Duration,
+    /// The latest elapsed time at which it knows that any majority had its time.
+    pub relayed: Timestamp,
 }
 
 /// A [`ClockReport`], against our monotonic clock.
@@ -72,7 +76,7 @@ pub struct PeerClock {
     pub(crate) time: Option<Estimate>,
     pub(crate) woke: Timestamp,
     pub(crate) boot: u64,
-    pub(crate) walls: WallView,
+    pub(crate) findings: Findings,
 }
 
 /// The clocks that a node has recently read.
@@ -122,8 +126,8 @@ impl ClockReport {
         let read = |time| ClockBounds::read(time, by.min(after + waited), by);
         let wall = read(TimeBounds { earliest: self.wall, latest: self.wall });
         let time = self.time.map(|time| time.map(read));
-        let Self { is_synchronised, woke, boot, walls, .. } = self;
-        PeerClock { after, wall, is_synchronised, time, woke, boot, walls }
+        let Self { is_synchronised, woke, boot, findings, .. } = self;
+        PeerClock { after, wall, is_synchronised, time, woke, boot, findings }
     }
 }
 
@@ -182,7 +186,7 @@ impl Heard {
         ours: &Estimate,
         offset: Option<WallOffset>,
     ) -> impl Iterator<Item = (Estimate, Option<WallOffset>)> + Clone {
-        let peers = self.peers.iter().filter_map(|it| Some((it.time?, it.walls.offset)));
+        let peers = self.peers.iter().filter_map(|it| Some((it.time?, it.findings.offset)));
         let epoch = ours.leaps.epoch;
         peers
             .chain([(*ours, offset)])

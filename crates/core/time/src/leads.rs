@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::bounds::ClockReading;
 use crate::heartbeat::Source;
-use crate::{Heard, LEAP_MIN, NodeTime};
+use crate::{Heard, LEAP_MIN, NodeTime, millis};
 
 /// How far each machine's time has been ahead of ours, by its boot ID.
 #[derive(Debug, Default)]
@@ -16,14 +16,16 @@ impl PeerLeads {
     pub fn gain(&mut self, heard: &Heard, ours: &NodeTime) -> Duration {
         let (ours, mut most) = (ours.ours.elapsed.latest, Duration::ZERO);
         self.0.retain(|_, it| *it - ours > LEAP_MIN);
-        for (boot, theirs) in heard.peers.iter().filter_map(|it| Some((it.boot, it.time?))) {
-            let known = self.0.entry(boot).or_insert(ours);
-            let gain = theirs.elapsed.earliest - *known;
-            if theirs.source >= Source::Floor && gain > LEAP_MIN {
-                most = most.max(gain);
-                *known = theirs.elapsed.earliest;
+        for peer in &heard.peers {
+            let Some(time) = peer.time.filter(|it| it.source > Source::Guess) else { continue };
+            // We may have outvoted it before it could read our heartbeats.
+            let theirs = time.elapsed.shift(millis(peer.findings.outvoted_by));
+            let known = self.0.entry(peer.boot).or_insert(ours);
+            let gain = theirs.earliest - *known;
+            if gain > LEAP_MIN {
+                (most, *known) = (most.max(gain), theirs.earliest);
             }
-            *known = theirs.elapsed.latest.min(*known);
+            *known = theirs.latest.min(*known);
         }
         most
     }

@@ -78,6 +78,11 @@ impl OutvotedClock {
         }
     }
 
+    /// How far the remembered clock is ahead of this time.
+    pub fn lead_over(&self, ours: &Estimate) -> Duration {
+        self.lost.map_or(Duration::ZERO, |it| it.elapsed.earliest - ours.elapsed.earliest)
+    }
+
     /// Whether both our clocks say that the time lacks a pause, and the wall clock is synchronised.
     pub fn suspects_a_pause(&self, own_wall: ClockBounds, is_synchronised: bool) -> bool {
         is_synchronised && self.lost.is_some_and(|it| it.is_shown_by(own_wall))

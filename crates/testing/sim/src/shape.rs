@@ -52,6 +52,8 @@ pub struct Shape {
     /// Whether most or all wall clocks may jump, by a minute or more.
     pub clock_jumps: bool,
     pub ntp: Ntp,
+    /// Whether NTP keeps slewing both clocks of each machine, back and forth.
+    pub slews: bool,
     /// How many machines may be paused at once, with their clocks.
     pub paused_max: u32,
     /// Whether volumes are mounted late, nodes are cloned and addresses are swapped.
@@ -117,6 +119,7 @@ impl Shape {
             wrong_clock: false,
             clock_jumps: false,
             ntp: Ntp::Everywhere,
+            slews: false,
             paused_max: 0,
             has_identity_faults: false,
             churns: false,
@@ -171,6 +174,7 @@ impl Shape {
             ticks_last: rng.percent(75),
             mid_round_percent: rng.pick(&[0, 30, 75]),
             fast_gets: rng.percent(70),
+            slews: settings.partitions >= 5,
             has_few_neighbours: settings.partitions % 2 == 1,
             usual_log_bytes: if settings.partitions.is_multiple_of(2) {
                 16 << 10

@@ -45,6 +45,8 @@ pub enum Fault {
     JumpUptime(u64),
     /// Its kernel calls its clock synchronised from now on, as with `--trust-clock`.
     Trust,
+    /// An operator accepts the clocks there.
+    Accept,
     LoseDisk,
     Heal,
     /// It wakes or boots, and its wall clock stays wrong.
@@ -162,6 +164,7 @@ impl World {
             Fault::Gain(ms) => machine.gain(Duration::from_millis(ms)),
             Fault::Slew(ms) => machine.slew_ms += ms,
             Fault::JumpUptime(ms) => machine.jump_uptime(Duration::from_millis(ms)),
+            Fault::Accept => machine.accept_clocks(false, self.now),
             Fault::Trust => machine.ntp = Ntp::Lying,
             Fault::Wake => machine.start(),
             Fault::Heal => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::faults::Fault::{Gain, Heal, Isolate, Jump, JumpUptime, Set, Slew, Trust, Wake};
+use crate::faults::Fault::{Accept, Gain, Heal, Isolate, Jump, JumpUptime, Set, Slew, Trust, Wake};
 use crate::faults::Faults;
 use crate::machine::Power::{Idle, Off, Paused};
 use crate::world::{Verdict, World};
@@ -94,6 +94,21 @@ fn a_staggered_power_cut_delays_no_older_timer() {
                 (Wake, &[0], 6000),
             ])?;
             world.go_on(&[(Jump(300), &[1, 2], 0), (Wake, &[1, 2], ntp_after_ms), (Heal, ALL, 0)])
+        });
+    }
+}
+
+/// It may hear of that from the log first, or from either node.
+#[test]
+fn a_node_that_is_ahead_when_the_others_accept_the_clocks_ends_no_lifetime_early() {
+    for (step_ms, then_ms) in [(60_000, 0), (60_000, 200), (-60_000, 0), (-60_000, 200)] {
+        tell(false, |world| {
+            world.go_on(&[
+                (Isolate, &[2], 0),
+                (Gain(3000), &[2], 0),
+                (Jump(step_ms), ALL, 4000),
+            ])?;
+            world.go_on(&[(Accept, &[0], then_ms), (Heal, &[2], 0), (Jump(step_ms), &[2], 8000)])
         });
     }
 }

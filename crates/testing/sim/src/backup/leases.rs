@@ -29,7 +29,7 @@ use super::store::{Mount, StoreFaults};
 use crate::oracle::{Judgement, require};
 use crate::rng::SimRng;
 use crate::traffic::Traffic;
-use crate::{Shape, World};
+use crate::{Cluster, Shape, World};
 
 const LEASE: SiteLease = SiteLease { id: SiteLeaseId(1), length: Duration::from_secs(4) };
 const ROUND: Duration = Duration::from_millis(100);
@@ -365,7 +365,7 @@ fn a_location_does_not_take_its_own_cancelled_fence_for_a_rivals() -> Judgement 
 /// The hypervisor puts the wall clocks right, or else one machine has run on. Nothing renews the lease.
 #[test]
 fn a_paused_site_serves_nothing_once_any_clock_shows_that_its_lease_is_over() -> Judgement {
-    for (seed, has_one_run_on) in (0..6).zip([false].into_iter().cycle()) {
+    for (seed, has_one_run_on) in (0..6).zip([false, true].into_iter().cycle()) {
         let mut sites = Sites::start(seed)?;
         sites.run_for_a_lease()?;
         assert!(sites.leaders_serve().contains(&true));
@@ -387,6 +387,30 @@ fn a_paused_site_serves_nothing_once_any_clock_shows_that_its_lease_is_over() ->
             assert!(!sites.leaders_serve().contains(&true), "seed {seed}");
             sites.world.run_for(ROUND)?;
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_with_a_disk_from_before_the_standby_serves_nothing_without_the_lease() -> Judgement {
+    for (seed, stop) in (0..6).zip([Cluster::kill, Cluster::cut_power].into_iter().cycle()) {
+        let mut sites = Sites::start(seed)?;
+        let host = sites.world.cluster.host_of(NodeId(1 + seed as u32 % 3));
+        assert!(!sites.world.cluster.map().standby.exists);
+        let old = sites.world.cluster.copy_disk(host);
+        sites.run_for_a_lease()?;
+        sites.is_follower_paused = true;
+        sites.machines.clear();
+        (0..2).try_for_each(|_| sites.run_for_a_lease())?;
+        let commits = sites.world.history.commits();
+        stop(&mut sites.world.cluster, host);
+        sites.world.cluster.put_back(host, &old);
+        sites.world.cluster.start(host);
+        for _ in 0..2 * LEASE_ROUNDS {
+            sites.run_round()?;
+            assert!(!sites.leaders_serve().contains(&true), "seed {seed}");
+        }
+        assert_eq!(sites.world.history.commits(), commits);
     }
     Ok(())
 }

@@ -17,6 +17,10 @@ use crate::{Time, wall_clock};
 
 /// A sound clock is right to within this many milliseconds.
 pub const SOUND_ERROR_MS: i64 = 5;
+/// A slew changes a clock's rate by one part in this many, which is the most that the kernel's NTP does.
+const SLEW_RATIO: u32 = 2000;
+/// So a clock falls up to 8 ms behind, and catches up again.
+const SLEW_LENGTH: Duration = Duration::from_secs(16);
 /// A node whose time is this close has made up for its pauses.
 const CAUGHT_UP: Duration = Duration::from_millis(150);
 /// A machine that has booted cannot say what it checked before. The lifetimes from then are confirmed
@@ -113,9 +117,14 @@ impl Cluster {
         self[host].pauses.has_jumped = true;
     }
 
-    /// The true time at which the host's clocks last moved.
+    /// The true time at which the host's clocks last moved, less what a slew has taken off them.
     pub(super) fn clock_time(&self, host: HostId) -> Time {
-        self[host].pauses.since.unwrap_or(self.now())
+        let time = self[host].pauses.since.unwrap_or(self.now());
+        // Each machine's slews have a length of their own, so the clocks drift apart.
+        let length = SLEW_LENGTH / (1 + host.0 as u32 % 4);
+        let phase = Duration::from_micros((time.as_micros() % (2 * length).as_micros()) as u64);
+        let lag = phase.min(2 * length - phase) / SLEW_RATIO;
+        time - lag * u32::from(self.shape.slews)
     }
 
     /// A host has started with no clock that ran on, or none has power any more.

@@ -70,7 +70,6 @@ fn spread(world: &World) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "known issue 3003")]
 fn a_paused_neighbourhood_comes_to_agree_with_neighbours_whose_votes_are_tied() {
     let spread_after_the_pause = |has_few_neighbours: bool| -> Judgement<Duration> {
         let mut world = World::new(Shape { has_few_neighbours, ..without_ntp(11, 5) }, 0)?;
@@ -89,7 +88,7 @@ fn a_paused_neighbourhood_comes_to_agree_with_neighbours_whose_votes_are_tied() 
     };
     assert!(spread_after_the_pause(false).unwrap() < SECOND, "a small cluster stays split");
     let spread = spread_after_the_pause(true).unwrap();
-    assert!(spread < SECOND, "known issue 3003: the times stay {spread:?} apart");
+    assert!(spread < SECOND, "the times stay {spread:?} apart");
 }
 
 #[test]

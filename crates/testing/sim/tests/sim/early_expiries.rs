@@ -1,7 +1,7 @@
 //! A scan gives expiry times by which a copy ends no row early, or says that they are in doubt.
 
 use kore_model::{Request, Response, Scan};
-use kore_sim::{CALL_TIMEOUT, Cluster, Judgement, TABLE, World, wall_clock};
+use kore_sim::{CALL_TIMEOUT, Cluster, HostId, Judgement, TABLE, World, wall_clock};
 
 use crate::leases::{HOUR, SECOND, put, restart_all, synchronise, without_ntp};
 
@@ -29,4 +29,24 @@ fn a_key_that_is_put_between_a_pause_and_a_power_cut_is_not_scanned_with_an_earl
         Ok(())
     };
     story().unwrap();
+}
+
+/// The two that were paused still call their clocks synchronised.
+#[test]
+fn a_node_that_ran_through_a_majoritys_pause_puts_the_expiries_in_doubt() -> Judgement {
+    let (mut world, paused) = (World::new(without_ntp(3, 1), 0)?, [HostId(0), HostId(1)]);
+    synchronise(&mut world, true);
+    world.run_for(3 * SECOND)?;
+    for host in paused {
+        world.cluster[host].admits_clock_errors = false;
+        world.cluster.pause_machine(host);
+    }
+    world.run_for(5 * SECOND)?;
+    paused.into_iter().for_each(|host| world.cluster.resume(host));
+    world.run_for(3 * SECOND)?;
+    put(&mut world, "lease", HOUR)?;
+    let scan = Request::Scan(Scan::new(TABLE).live().into());
+    let Response::Scanned(page) = world.call(scan, CALL_TIMEOUT)? else { panic!("no page") };
+    assert!(page.are_expiries_in_doubt);
+    Ok(())
 }
