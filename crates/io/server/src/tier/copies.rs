@@ -90,6 +90,14 @@ impl Tier {
             && watch.looked > watch.doubt_ends
     }
 
+    /// The same, by a new reading of our sign. A resumed snapshot takes its last look for a recent one.
+    pub(super) async fn may_delete_now(&self) -> bool {
+        let root = TierRoot::of(&self.node.view.map()).filter(|_| self.may_delete());
+        let Some(root) = root else { return false };
+        let sign = self.read_sign(&root.sign_of_life(self.node.id.0)).await;
+        sign.is_some_and(|it| !self.place.signs.is_passed_by(&it)) && self.may_delete()
+    }
+
     pub(super) async fn watch_for_copies(self: Arc<Self>) {
         let period = (self.settings.local_age / SIGNS_PER_LOCAL_AGE).clamp(PERIOD_MIN, PERIOD_MAX);
         loop {
@@ -109,7 +117,13 @@ impl Tier {
         let (last_alarm, sign) = (self.read_sign(&alarm).await?, self.read_sign(&place).await?);
         // A write would create the directory of a volume that is not mounted.
         (!sign.is_empty() || self.probe(root).await).then_some(())?;
-        let ours = Bytes::from(format!("{} {:016x}", period.as_millis(), rand::random::<u64>()));
+        if self.place.signs.is_passed_by(&sign) {
+            self.watch.lock().is_confirmed = Some(false);
+            self.note_shared_place(root).await?;
+        }
+        let count = self.place.signs.next(&sign);
+        let ours =
+            Bytes::from(format!("{} {:016x} {count}", period.as_millis(), rand::random::<u64>()));
         let is_alarmed = self.watch.lock().note(sign, last_alarm, Instant::now());
         self.watch.lock().ours = ours.clone();
         for path in std::iter::once(place).chain(is_alarmed.then_some(alarm)) {

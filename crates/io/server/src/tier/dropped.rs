@@ -52,7 +52,7 @@ impl Tier {
         let streams: BTreeSet<_> = of_objects.chain(listed.common_prefixes).collect();
         for directory in streams.iter().filter(|it| root.is_of_dropped_stream(it, &map)) {
             let paths = self.list(directory).await?.into_iter().map(|(path, _)| path);
-            self.may_delete().then_some(())?;
+            self.may_delete_now().await.then_some(())?;
             self.remove_unfinished(directory.clone(), move |it| root.is_object(it)).await;
             self.delete(paths.filter(|it| root.is_object(it)).collect()).await?;
         }

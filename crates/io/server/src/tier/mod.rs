@@ -12,6 +12,7 @@ mod places;
 mod probe;
 mod requests;
 mod rounds;
+mod sign_count;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

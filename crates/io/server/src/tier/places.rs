@@ -20,14 +20,19 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Tier;
 use super::requests::SMALL_REQUEST_TIMEOUT;
+use super::sign_count::SignCount;
 use crate::os::{generation, machine_id};
+
+/// An object among the places, which says that two processes have had the same one. None counts beside it.
+const COPIED: &str = "copied";
 
 /// Where a node's disk is: in which boot of which machine, and on which device in which directory. A rename
 /// keeps the place.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct DiskPlace {
     disk: DiskId,
     hash: u64,
+    pub(super) signs: SignCount,
 }
 
 impl DiskPlace {
@@ -41,7 +46,8 @@ impl DiskPlace {
         let (machine, resumes) = (machine_id::read(None), generation::read().unwrap_or(0));
         let parts =
             [machine.names, machine.boot, resumes, device, inode, made].map(u64::to_le_bytes);
-        Self { disk, hash: xxh3_64(parts.as_flattened()) }
+        let hash = xxh3_64(parts.as_flattened());
+        Self { disk, hash, signs: SignCount::read(hash, data_dir) }
     }
 }
 
@@ -53,7 +59,7 @@ pub fn places_marker(map: &ClusterMap, root: TierRoot) -> Option<object_store::p
 impl Tier {
     /// Has the store name our place if that is allowed, and returns whether it does.
     pub(super) async fn confirm_place(&self, root: TierRoot) -> Option<bool> {
-        let DiskPlace { disk, hash } = self.place;
+        let DiskPlace { disk, hash, .. } = self.place;
         let prefix = format!("{:016x}-", disk.0);
         let path = |hash: u64| root.places().join(format!("{prefix}{hash:016x}"));
         if let Some(marker) = places_marker(&self.node.view.map(), root)
@@ -69,7 +75,9 @@ impl Tier {
         }
         let listed = self.list(&root.places()).await?;
         let mut listed = Vec::from_iter(listed.into_iter().map(|(path, _)| path));
-        if listed.contains(&path(hash)) {
+        if listed.contains(&root.places().join(COPIED)) {
+            return Some(false);
+        } else if listed.contains(&path(hash)) {
             return Some(true);
         }
         let is_confirmed = listed.is_empty() || self.has_confirmed_peer().await;
@@ -80,6 +88,11 @@ impl Tier {
             self.delete(listed).await?;
         }
         Some(is_confirmed)
+    }
+
+    /// Stops every node's deletions until an operator confirms the cluster.
+    pub(super) async fn note_shared_place(&self, root: TierRoot) -> Option<()> {
+        self.put_marker(root.places().join(COPIED)).await.map(drop)
     }
 
     /// A copy may reach a node of the original, but then seldom has the same version of the map.

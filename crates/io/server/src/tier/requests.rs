@@ -32,7 +32,7 @@ impl Tier {
     pub(super) async fn send(&self, log: &TierLog, request: Request) -> Option<Found> {
         match request {
             Request::Put(new) => self.upload(log, new).await.map(|()| Found::new()),
-            Request::Delete(_) if !self.may_delete() => None,
+            Request::Delete(_) if !self.may_delete_now().await => None,
             Request::Delete(names) => {
                 let (&ours, start) = (
                     log,

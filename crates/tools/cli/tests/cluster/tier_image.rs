@@ -66,7 +66,8 @@ async fn keeps_objects_of_dropped_stream(kore: &Kore, store: &TempDir) -> bool {
     !objects(store.path()).is_empty()
 }
 
-/// An image of the memory has even the original's boot, so the original's own process stands for it.
+/// An image of the memory has even the original's boot, so the original's own process stands for one
+/// whose original stopped at once.
 #[tokio::test]
 #[should_panic(expected = "known issue 2210")]
 async fn an_image_of_a_clusters_memory_deletes_none_of_its_objects() {
@@ -81,6 +82,23 @@ async fn an_image_of_a_stopped_clusters_machines_deletes_none_of_its_objects() {
     let (mut kore, store) = start_with_an_object(1).await;
     kore.nodes.stop(0);
     boot.set(2);
+    backup::start(&mut kore.nodes);
+    assert!(keeps_objects_of_dropped_stream(&kore, &store).await);
+    confirm_places(store.path());
+    until("it deletes", async || objects(store.path()).is_empty()).await;
+}
+
+/// The clone has the original's place, and its count from before the original's last signs.
+#[tokio::test]
+async fn a_clone_in_the_very_place_of_an_original_that_ran_on_deletes_no_object() {
+    let (mut kore, store) = start_with_an_object(1).await;
+    let file = kore.nodes.data_dir(0).join("tier-signs");
+    let count = || std::fs::read_to_string(&file).unwrap();
+    let cloned = count();
+    let number = |text: &str| text.parse::<u64>().unwrap();
+    until("the original has written a sign", async || number(&count()) > number(&cloned) + 2).await;
+    kore.nodes.stop(0);
+    std::fs::write(&file, cloned).unwrap();
     backup::start(&mut kore.nodes);
     assert!(keeps_objects_of_dropped_stream(&kore, &store).await);
     confirm_places(store.path());
