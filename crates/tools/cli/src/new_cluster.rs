@@ -47,6 +47,11 @@ impl NewCluster {
         self.into.iter().map(mark).collect()
     }
 
+    /// The flags that go into the cluster's ID.
+    pub fn identifying_flags(&self) -> String {
+        serde_json::json!([self.nodes, self.replicas, self.label]).to_string()
+    }
+
     /// Says whose each of the marked directories is.
     pub fn nodes_of(
         &self,

@@ -4,6 +4,7 @@
 //! fence also goes to each group by itself, by the last map that we had, and into the map, which reaches
 //! the leaders that we do not. While there is no promotion, each node is granted its site lease.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -50,7 +51,13 @@ pub async fn forget_standby(
 
 impl<S: Source> Session<'_, S> {
     /// It reports no failure of the store, because the task that stores points does.
-    pub(super) async fn keep_fence(&self, repository: &Repository, period: Duration) -> Infallible {
+    /// `found` gets each change of the fence that the store asks for.
+    pub(super) async fn keep_fence(
+        &self,
+        repository: &Repository,
+        period: Duration,
+        found: &Cell<Option<FenceChange>>,
+    ) -> Infallible {
         let mut reported = None;
         loop {
             let last = repository.last_step().await;
@@ -67,6 +74,7 @@ impl<S: Source> Session<'_, S> {
             }
             if let Ok((_, Some(change))) = last {
                 let is_done = self.send_fence(change).await;
+                found.set(is_done.map(|_| change));
                 if is_done != Some(false)
                     && reported.replace((change, is_done)) != reported
                     && matches!(change, FenceChange::Raise(_))

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join3;
 use kore_control::ClusterMap;
-use kore_model::{Instant, SeriesId, Timestamp};
+use kore_model::{FenceChange, Instant, SeriesId, Timestamp};
 use object_store::path::Path;
 
 use super::find::BASE_SUFFIX;
@@ -33,6 +33,9 @@ use crate::{Error, Manifest, Options, Progress, Repository, Source};
 /// but by no more than [`PERIODS_MAX`] periods.
 const PAUSE_SHARE: u32 = 200;
 const PERIODS_MAX: u32 = 3;
+
+/// No site serves between a fence and the final point, so points then come at least this often.
+const FENCED_PERIOD: Duration = Duration::from_secs(2);
 
 /// When a continuous backup stores and deletes.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +63,8 @@ struct Follower<'a, S> {
     based: Cell<Option<(SeriesId, Timestamp, Instant)>>,
     /// What the newest base lacks.
     gaps: RefCell<BaseGaps>,
+    /// The last change of the fence that we have sent.
+    fence: Cell<Option<FenceChange>>,
 }
 
 /// Backs the cluster up until it refuses, is upgraded past this release, or another follower starts. It fails
@@ -83,9 +88,10 @@ pub async fn follow(
     let dated = last.as_ref().map(|it| it.taken).max(base.as_ref().map(|it| it.taken));
     let dates = CutDates::after(dated.unwrap_or_default()).into();
     let session = Session::new(source, map, options).with_dates(dates);
-    let (start, newest, based) = Default::default();
+    let (start, newest, based, fence) = Default::default();
     let gaps = base.as_ref().map(BaseGaps::of).unwrap_or_default().into();
-    let follower = Follower { session, repository, schedule, claim, start, newest, based, gaps };
+    let follower =
+        Follower { session, repository, schedule, claim, start, newest, based, gaps, fence };
     let take_bases = async {
         while let Some(found) = &base
             && let Err(error) = follower.resume_from(found).await
@@ -96,7 +102,7 @@ pub async fn follow(
         }
         follower.take_bases(base).await
     };
-    let keep_fence = follower.session.keep_fence(repository, schedule.point_every);
+    let keep_fence = follower.session.keep_fence(repository, schedule.point_every, &follower.fence);
     Ok(try_join3(follower.store_points(last), take_bases, keep_fence.map(Ok)).await?.0)
 }
 
@@ -131,7 +137,10 @@ impl<S: Source> Follower<'_, S> {
             };
             let wait = (shipper.paused * PAUSE_SHARE).clamp(period, period * PERIODS_MAX);
             let due = began + if is_stored { wait } else { wait / 4 };
-            source.sleep((due - source.now()).max(shipper.paused)).await;
+            source.sleep((due.min(began + FENCED_PERIOD) - source.now()).max(shipper.paused)).await;
+            while source.now() < due && !shipper.owes_final_point(self.fence.get()) {
+                source.sleep((due - source.now()).min(FENCED_PERIOD / 4)).await;
+            }
         }
     }
 

@@ -157,6 +157,12 @@ impl<'a, S: Source> Shipper<'a, S> {
         Ok((self.last.insert(point), self.began))
     }
 
+    /// Whether a promotion waits for a point under this fence.
+    pub fn owes_final_point(&self, fence: Option<FenceChange>) -> bool {
+        matches!(fence, Some(FenceChange::Raise(_)))
+            && !self.last.as_ref().is_some_and(|it| it.is_final && it.fence == fence)
+    }
+
     /// Asks these nodes for the time. A point holds no events, so its release does nothing else.
     async fn ask_time(&self, nodes: BTreeSet<NodeId>, id: CutId) -> Result<TimeOrigin, Error> {
         let answers =

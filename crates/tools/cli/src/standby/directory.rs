@@ -5,10 +5,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+use kore_backup::ChosenCut;
 use kore_control::ClusterId;
-use kore_model::NodeId;
 use kore_server::formats::Identity;
 use kore_storage::{RealDisk, identity};
+use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Kind};
 use crate::new_cluster::{data_in, require_only};
@@ -18,11 +19,22 @@ const CLAIM: &str = "standby";
 const TOKEN: &str = "standby-token";
 /// See [`super::memory`].
 pub const RENEWALS: &str = "standby-renewals";
+/// What `standby run` printed at the promotion. It stays for good.
+const PROMOTED: &str = "promoted";
 /// The files that outlast a copy.
 const KEPT: [&str; 3] = [RENEWALS, TOKEN, CLAIM];
 /// All that a standby writes before the identity. A directory that has one may have served.
 const WRITTEN: [&str; 8] =
     [CLAIM, TOKEN, RENEWALS, "checkpoints", "events", "secured", "synced", "wal"];
+
+/// A finished `standby run`.
+#[derive(Serialize, Deserialize)]
+pub struct PromotionRecord {
+    /// The flags that decide which cluster it makes.
+    pub flags: String,
+    pub cluster: ClusterId,
+    pub cut: ChosenCut,
+}
 
 /// Fails unless the directory is empty, or has only what some standby wrote.
 pub fn check(dir: &Path) -> Result<(), Failure> {
@@ -69,19 +81,18 @@ pub fn has_identity(dir: &Path) -> bool {
     data_in(dir).any(|name| name == "identity")
 }
 
-/// Fails unless the directory, which has an identity, is that of this node.
+/// Fails unless the directory, which has an identity, is of this cluster. A replacement changes its node's number.
 pub fn require_promoted(
     dir: &Path,
     cluster: ClusterId,
-    node: Option<NodeId>,
+    address: Option<&str>,
 ) -> Result<(), Failure> {
-    let Some(node) = node else { return require_only(dir, &[]) };
+    let Some(address) = address else { return require_only(dir, &[]) };
     let disk = RealDisk::open(dir).map_err(kore_backup::Error::Disk)?;
     let found = Identity::load(&disk).map_err(|error| Failure::new(Kind::Failed, error))?;
-    if found
-        .and_then(|it| it.membership)
-        .is_none_or(|it| (it.map.cluster, it.node) != (cluster, node))
-    {
+    if found.and_then(|it| it.membership).is_none_or(|it| {
+        it.map.cluster != cluster || it.map.node_at(address).is_some_and(|at| at != it.node)
+    }) {
         return require_only(dir, &[]);
     }
     // The run that promoted it may have been killed just after that.
@@ -89,6 +100,15 @@ pub fn require_promoted(
         identity::end_restore(&disk).map_err(kore_backup::Error::Disk)?;
     }
     Ok(release(dir)?)
+}
+
+/// Records the promotion, so that a later run with the same flags needs no store.
+pub fn record_promotion(dir: &Path, record: &PromotionRecord) -> io::Result<()> {
+    write_synced(dir, PROMOTED, &serde_json::to_vec(record)?)
+}
+
+pub fn recorded_promotion(dir: &Path) -> Option<PromotionRecord> {
+    serde_json::from_slice(&fs::read(dir.join(PROMOTED)).ok()?).ok()
 }
 
 /// Ends the claim, once the directory has its identity.

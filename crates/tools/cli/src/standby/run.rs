@@ -18,7 +18,7 @@ use kore_storage::Disk;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
-use super::directory;
+use super::directory::{self, PromotionRecord};
 use super::memory::RenewalFiles;
 use super::promote::Kept;
 use super::renewals::Renewals;
@@ -79,6 +79,14 @@ impl Run {
         // A supervisor runs this at each start, and so may meet directories that it has promoted.
         let served =
             Vec::from_iter(self.cluster.into.extract_if(.., |it| directory::has_identity(&it.1)));
+        if self.cluster.into.is_empty()
+            && let Some(record) = self.find_record(&served)?
+        {
+            return Ok(output.print(&Promoted {
+                cluster: record.cluster.to_string(),
+                kept: record.cut.into(),
+            })?);
+        }
         self.directories().try_for_each(directory::check)?;
         let disks = self.cluster.mark_directories()?;
         let metrics = &Arc::<Metrics>::default();
@@ -117,12 +125,30 @@ impl Run {
             }
         };
         self.cluster.into = all;
+        let record =
+            PromotionRecord { flags: self.cluster.identifying_flags(), cluster: map.cluster, cut };
+        self.directories().try_for_each(|it| directory::record_promotion(it, &record))?;
         output.print(&Promoted { cluster: map.cluster.to_string(), kept: cut.into() })?;
         if !cut.is_final {
             crate::tokens::note_restored(&map, cut.taken);
         }
         note(self.cluster.how_to_start(&map, cursor.at().was_secured(), None));
         Ok(())
+    }
+
+    /// The promotion that all these directories have had with our flags, if they have.
+    fn find_record(
+        &self,
+        served: &[(String, PathBuf)],
+    ) -> Result<Option<PromotionRecord>, Failure> {
+        let mut found = None;
+        for (address, dir) in served {
+            let record = directory::recorded_promotion(dir)
+                .filter(|it| it.flags == self.cluster.identifying_flags());
+            let Some(record) = record else { return Ok(None) };
+            directory::require_promoted(dir, found.get_or_insert(record).cluster, Some(address))?;
+        }
+        Ok(found)
     }
 
     /// Checks the directories that have `served`, and empties the others for a standby of this location.
@@ -140,8 +166,8 @@ impl Run {
         };
         let map = self.map(&cursor)?;
         for (address, dir) in served {
-            let node = map.node_at(address).filter(|_| decided.is_some());
-            directory::require_promoted(dir, map.cluster, node)?;
+            let address = decided.and(map.node_at(address)).map(|_| address.as_str());
+            directory::require_promoted(dir, map.cluster, address)?;
         }
         if let Some(cut) = decided.filter(|_| disks.is_empty()) {
             return Ok(Prepared { repository, cursor, map, work: ControlFlow::Break(cut) });

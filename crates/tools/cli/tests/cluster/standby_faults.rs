@@ -87,6 +87,8 @@ async fn a_standby_that_runs_again_accepts_its_promoted_directory_and_refuses_an
     fs::rename(dir.with_extension("volume"), &dir).unwrap();
     standby(&store, "run", &format!("{flags} --label other")).failed(1, &["is not empty"]);
     assert!(standby(&store, "run", &flags).text().contains("ready to serve"));
+    let gone = format!("standby run {} {flags}", dir.with_extension("gone").display());
+    assert!(finish(&mut command(&gone)).text().contains("ready to serve"));
     take_over(Vec::new(), &mut second).await;
     assert_eq!(events(&second), 1);
 }
@@ -111,4 +113,13 @@ async fn a_second_site_refuses_a_store_that_ignores_conditions_or_takes_no_write
     server.set_quirks(Quirks::default());
     run("standby promote", "--yes").text();
     run("standby run", &flags_of(&second)).text();
+}
+
+#[tokio::test]
+async fn a_planned_switch_does_not_wait_for_rare_restore_points() {
+    let (kore, store) = (Kore::start(1).await, Store::new());
+    let follow = format!("backup follow {} --every 1m", store.location());
+    let follower = Running::start(kore.command(&follow));
+    until("it has a base", async || follower.log().contains("of which")).await;
+    assert_eq!(standby(&store, "promote", "--yes --json").json()["nothing_lost"], true);
 }
