@@ -192,6 +192,7 @@ impl ClusterClock {
         if before.source < Source::Copy && !has_heard_all && waited < COPY_WAIT {
             return None;
         }
+        self.ties.rival = self.rival.time();
         let mut ours = vote(before, heard, &mut self.ties);
         self.outvoted.review(&before, self.ties.confirmed, &mut ours, heard);
         let is_tied = self.ties.undecided.is_some();

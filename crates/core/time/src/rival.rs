@@ -41,6 +41,11 @@ impl RivalMajority {
         self.behind_since.retain(|&boot, _| heard.peers.iter().any(|it| it.boot == boot));
     }
 
+    /// The time by which such a majority has gone on, if one has.
+    pub fn time(&self) -> Option<ClockReading> {
+        self.agreed.map(|it| it.0)
+    }
+
     /// A majority has our time now. The rival's lag is disputed, unless one of its nodes has done that.
     pub fn overrule(&mut self, ours: &mut Estimate) {
         if let Some((theirs, disputed)) = self.agreed.take() {

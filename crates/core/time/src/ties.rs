@@ -10,7 +10,7 @@ use std::time::Duration;
 use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::ClockBounds;
+use crate::bounds::{ClockBounds, ClockReading};
 use crate::heartbeat::{Estimate, Source};
 use crate::{GAP_MIN, Heard, LEAP_MIN, PAUSE_MIN, SLACK, millis};
 
@@ -70,6 +70,8 @@ pub(crate) struct Ties {
     measured: Option<(WallOffset, Instant)>,
     /// The last after which a majority still had our time, or else the first of its epoch.
     pub confirmed: Option<WallOffset>,
+    /// The time of a majority that is behind us, and has gone on by nodes that we do not hear.
+    pub rival: Option<ClockReading>,
 }
 
 impl Ties {
@@ -119,11 +121,15 @@ impl Ties {
             let offset = offsets.max_by_key(|it| it.0).map_or(WallOffset::of(ours), |it| it.1);
             let time = walls.map(|it| offset.time_of(it));
             let is_shown = |side| time.is_some_and(|it| it.distance(side) < GAP_MIN.min(gap / 2));
-            accepted.or(match (is_shown(slower), is_shown(faster)) {
-                (true, false) => Some(slower),
-                (false, true) => Some(faster),
-                _ => None,
-            })
+            // That majority would outvote us if we heard it, and it never gives way.
+            let has_majority = |it| slower.distance(ClockBounds::exactly(it)) < gap / 2;
+            accepted.or(self.rival.is_some_and(has_majority).then_some(slower)).or(
+                match (is_shown(slower), is_shown(faster)) {
+                    (true, false) => Some(slower),
+                    (false, true) => Some(faster),
+                    _ => None,
+                },
+            )
         };
         let is_ours = |side| ours.source >= Source::Copy && ours.elapsed.distance(side) < gap / 2;
         let awaits_the_loser = gap > LEAP_MIN && accepted.is_none() && winner.is_some_and(is_ours);

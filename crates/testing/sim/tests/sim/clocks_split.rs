@@ -91,6 +91,24 @@ fn a_paused_neighbourhood_comes_to_agree_with_neighbours_whose_votes_are_tied() 
     assert!(spread < SECOND, "the times stay {spread:?} apart");
 }
 
+/// The two that ran on are each other's only agreeing neighbour, so neither has a majority.
+#[test]
+fn nodes_whose_votes_are_tied_give_way_to_a_paused_majority_that_goes_on() -> Judgement {
+    let mut world = World::new(Shape { has_few_neighbours: true, ..without_ntp(5, 3) }, 0)?;
+    world.run_for(3 * SECOND)?;
+    let paused = [2, 3, 4].map(HostId);
+    paused.into_iter().for_each(|host| world.cluster.pause_machine(host));
+    world.run_for(SECOND / 2)?;
+    paused.into_iter().for_each(|host| world.cluster.resume(host));
+    world.run_for(10 * SECOND)?;
+    for host in world.cluster.hosts() {
+        let clocks = world.cluster[host].process().expect("it runs").clocks;
+        assert!(!clocks.state.is_in_doubt(), "{host} serves nothing");
+    }
+    assert!(spread(&world) < SECOND / 10);
+    Ok(())
+}
+
 #[test]
 fn a_neighbourhood_that_wakes_cut_off_from_the_rest_ends_no_lifetime_early() -> Judgement {
     wake_a_neighbourhood(|_, _| Ok(()))
