@@ -20,7 +20,7 @@ const TICK_MAX: Duration = Duration::from_millis(500);
 #[derive(Debug, Default)]
 pub(crate) struct OutvotedClock {
     ticked: Instant,
-    /// The time between ticks that we cannot vouch for, and when the last of it ended.
+    /// The time between ticks that may be a jump, and when the last of it ended.
     unticked: (Duration, Instant),
     lost: Option<LostVote>,
 }

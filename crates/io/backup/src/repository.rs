@@ -34,7 +34,7 @@ pub struct Repository {
 
 impl Repository {
     /// Objects that a bare mount point lacks. A location of an earlier release has only its follower's claim.
-    pub const WITNESSES: &[&str] = &[MARKER, "log/follower"];
+    pub const MARKERS: &[&str] = &[MARKER, "log/follower"];
 
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         Self { store, warn: |_| {}, needs_marker: false }

@@ -123,15 +123,15 @@ pub fn open_with(
     }
 }
 
-/// Like [`open`], but a directory is a [`Volume`] with these witnesses.
-pub fn open_witnessed(
+/// Like [`open`], but a directory is a [`Volume`] with these markers.
+pub fn open_marked(
     location: &str,
     if_missing: IfMissing,
     stall_timeout: Duration,
-    witnesses: &'static [&'static str],
+    markers: &'static [&'static str],
 ) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let Some(path) = directory(location) else { return open(location, if_missing, stall_timeout) };
-    Ok(Arc::new(Volume::new(Arc::new(LocalMount(absolute(&path, if_missing)?)), witnesses)))
+    Ok(Arc::new(Volume::new(Arc::new(LocalMount(absolute(&path, if_missing)?)), markers)))
 }
 
 /// The directory that a location names, if it names one.

@@ -20,7 +20,7 @@ pub(crate) struct LocalMount(pub PathBuf);
 
 struct OpenDirectory {
     mount: LocalMount,
-    /// It is `None` if the directory does not exist. No witness is then found at its path.
+    /// It is `None` if the directory does not exist. No marker is then found at its path.
     descriptor: Arc<Option<File>>,
     objects: Arc<dyn ObjectStore>,
 }

@@ -2,11 +2,11 @@
 //!
 //! Either would make an object seem absent, and a promotion takes absence for a fact. So:
 //!
-//! - Each request holds the directory open, and finds a *witness* in it: an object that only the volume has.
+//! - Each request holds the directory open, and finds a *marker* in it: an object that only the volume has.
 //!   The request then stays with that volume, even if it is unmounted meanwhile.
 //! - An object is absent only if its directory does not list it.
 //!
-//! See `journal/absence-needs-a-witness.md`.
+//! See `journal/absent-objects.md`.
 
 use std::fmt;
 use std::sync::Arc;
@@ -49,20 +49,20 @@ pub trait HeldDirectory: Send + Sync {
 #[derive(Clone, Debug)]
 pub struct Volume {
     mount: Arc<dyn MountPoint>,
-    witnesses: &'static [&'static str],
-    /// The best witness that any request has found. It is their number until then.
+    markers: &'static [&'static str],
+    /// The best marker that any request has found. It is their number until then.
     required: Arc<AtomicUsize>,
 }
 
 impl Volume {
-    /// The best of the `witnesses` comes first. Until one has been found, any directory will do.
-    pub fn new(mount: Arc<dyn MountPoint>, witnesses: &'static [&'static str]) -> Self {
-        Self { mount, witnesses, required: AtomicUsize::new(witnesses.len()).into() }
+    /// The best of the `markers` comes first. Until one has been found, any directory will do.
+    pub fn new(mount: Arc<dyn MountPoint>, markers: &'static [&'static str]) -> Self {
+        Self { mount, markers, required: AtomicUsize::new(markers.len()).into() }
     }
 
     async fn hold(&self) -> Result<Arc<dyn HeldDirectory>> {
         let (directory, required) = (self.mount.hold().await?, self.required.load(Relaxed));
-        for (rank, &name) in self.witnesses.iter().enumerate().take(required + 1) {
+        for (rank, &name) in self.markers.iter().enumerate().take(required + 1) {
             match directory.objects().head(&name.into()).await {
                 Err(Error::NotFound { .. }) => {}
                 Err(error) => return Err(directory.explain(error)),
@@ -72,7 +72,7 @@ impl Volume {
                 }
             }
         }
-        let Some(name) = self.witnesses.get(required) else { return Ok(directory) };
+        let Some(name) = self.markers.get(required) else { return Ok(directory) };
         Err(failure(format!("{self} no longer shows {name}: is its volume mounted?")))
     }
 

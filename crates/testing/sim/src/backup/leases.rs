@@ -92,7 +92,7 @@ impl RenewalMemory for Directory {
 fn mount(volume: &Arc<InMemory>, unmounts: u32, rng: &mut SimRng) -> Repository {
     let mount = Mount::new(volume, rng.fork());
     let repository = mount.as_directory();
-    // It finds its witness.
+    // It finds its marker.
     _ = block_on(repository.promotion());
     mount.set_faults(StoreFaults { unmounts, ..StoreFaults::default() });
     repository

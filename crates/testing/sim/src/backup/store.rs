@@ -89,7 +89,7 @@ impl Mount {
     pub fn as_directory(self: &Arc<Self>) -> Repository {
         self.state().directory.get_or_insert_default();
         let directory = Arc::new(Directory { mount: self.clone(), is_away: false });
-        Repository::new(Arc::new(Volume::new(directory, Repository::WITNESSES)))
+        Repository::new(Arc::new(Volume::new(directory, Repository::MARKERS)))
     }
 
     /// What a process that starts now would open.

@@ -206,11 +206,11 @@ impl Location {
         if_missing: IfMissing,
         stall_timeout: Duration,
     ) -> Result<Repository, Failure> {
-        let store = kore_objects::open_witnessed(
+        let store = kore_objects::open_marked(
             &self.location,
             if_missing,
             stall_timeout,
-            Repository::WITNESSES,
+            Repository::MARKERS,
         );
         let repository = Repository::new(store.map_err(|error| Failure::new(Kind::Failed, error))?);
         Ok(repository.with_warnings(warn_once))

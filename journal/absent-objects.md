@@ -15,7 +15,7 @@ They were compared by argument.
 |---|---|
 | Read more often | It only lowers the odds. |
 | A listing that must show a known object | A directory's listing is one look-up for each name, so it can lose only the newest. |
-| An object that says "no request", which `promote` overwrites | The first guess. One write beneath the mount leaves a false witness for good, and seats and points would each need their own. |
+| An object that says "no request", which `promote` overwrites | The first guess. One write beneath the mount leaves a false answer for good, and seats and points would each need their own. |
 | Each grant takes a new name by a conditional write | Sound on any mount, but it makes 43,000 objects a day, and deleting one frees its name for a stale `promote`. |
 | Hold the directory open for good | Nobody could unmount the volume, and a stale handle would never heal. |
 | **Hold it for each request, and check absence by the listing** | Chosen. It covers every caller, with no change of format. |
