@@ -68,7 +68,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn neither_an_old_disk_nor_old_memory_brings_back_a_right_to_renew() {
+    fn an_outdated_copy_brings_back_no_right_to_renew() {
         let dir = tempfile::tempdir().unwrap();
         directory::empty_for(dir.path(), ClusterId(1)).unwrap();
         let files = RenewalFiles::of([dir.path()].into_iter());
