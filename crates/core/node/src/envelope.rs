@@ -79,9 +79,9 @@ pub(crate) enum PeerMessage {
     RowsQuestion(Box<RowsQuestion>),
     RowsAnswer(Box<RowsAnswer>),
     /// Asks whether a replica has the group's data up to this entry, because the sender is to discard its own.
-    VoucherQuestion(LogId),
+    AttestationQuestion(LogId),
     /// It has.
-    Voucher(LogId),
+    Attestation(LogId),
     /// A follower's [`kore_model::TierChange::Recount`], for the leader of this term to propose.
     Recount(Term, Box<kore_model::TierCommand>),
 }

@@ -1,4 +1,4 @@
-//! Discards a replica only once a majority of the group's new replicas has vouched for its data. So one
+//! Discards a replica only once a majority of the group's new replicas has attested to its data. So one
 //! wrong map cannot delete the last copy. See `journal/discards.md`.
 //!
 //! - Until then the replica has *departed*. It takes no part in its group and is in no status, but it goes
@@ -27,7 +27,7 @@ const WARN_AFTER: Duration = Duration::from_secs(60);
 
 /// What a departed replica has heard.
 pub(super) struct Departure {
-    vouchers: BTreeSet<NodeId>,
+    attesters: BTreeSet<NodeId>,
     questions: Interval,
     warn_at: Option<Instant>,
 }
@@ -37,17 +37,17 @@ impl Shard {
     pub(super) fn depart(&mut self, id: RaftGroupId, cx: &mut Context) {
         let Some(replica) = self.replicas.mark_ready(id) else { return };
         if replica.departure.is_none() {
-            let (vouchers, questions) = Default::default();
+            let (attesters, questions) = Default::default();
             let warn_at = Some(cx.now.instant + WARN_AFTER);
-            replica.departure = Some(Box::new(Departure { vouchers, questions, warn_at }));
+            replica.departure = Some(Box::new(Departure { attesters, questions, warn_at }));
             replica.raft.set_departed(true);
             replica.transfer = None;
-            replica.ask_for_vouchers(cx);
+            replica.ask_for_attestations(cx);
         }
-        self.discard_if_vouched_for(id, cx);
+        self.discard_if_attested(id, cx);
     }
 
-    pub(super) fn note_voucher(
+    pub(super) fn note_attestation(
         &mut self,
         from: NodeId,
         id: RaftGroupId,
@@ -56,23 +56,23 @@ impl Shard {
     ) {
         let replica = self.replicas.mark_ready(id).filter(|it| it.last_held() == entry);
         if let Some(departure) = replica.and_then(|it| it.departure.as_mut()) {
-            departure.vouchers.insert(from);
-            self.discard_if_vouched_for(id, cx);
+            departure.attesters.insert(from);
+            self.discard_if_attested(id, cx);
         }
     }
 
-    fn discard_if_vouched_for(&mut self, id: RaftGroupId, cx: &mut Context) {
+    fn discard_if_attested(&mut self, id: RaftGroupId, cx: &mut Context) {
         let Some(replica) = self.replicas.get(id) else { return };
         let (Some(departure), placement) =
             (&replica.departure, &cx.state.map.placements[id.0 as usize])
         else {
             return;
         };
-        let vouchers = placement.replicas.iter().filter(|it| departure.vouchers.contains(it));
+        let attesters = placement.replicas.iter().filter(|it| departure.attesters.contains(it));
         // A group with other founders is another group, whose entries can have the same numbers.
-        let is_vouched_for = 2 * vouchers.count() > placement.replicas.len()
+        let is_attested = 2 * attesters.count() > placement.replicas.len()
             && placement.founders == replica.founders;
-        if is_vouched_for || replica.last_held().index() == LogIndex(0) {
+        if is_attested || replica.last_held().index() == LogIndex(0) {
             self.discard(id, cx);
         }
     }
@@ -103,13 +103,13 @@ impl RaftGroupReplica {
     }
 
     /// Call it every Raft tick.
-    pub fn ask_for_vouchers(&mut self, cx: &mut Context) {
+    pub fn ask_for_attestations(&mut self, cx: &mut Context) {
         let (id, entry, now) = (self.id(), self.last_held(), cx.now.instant);
         let Some(departure) = &mut self.departure else { return };
         if departure.questions.is_due(now, ASK_PERIOD) {
             for node in cx.replicas(id.into()).to_vec() {
-                if !departure.vouchers.contains(&node) {
-                    cx.send(node, id.into(), PeerMessage::VoucherQuestion(entry));
+                if !departure.attesters.contains(&node) {
+                    cx.send(node, id.into(), PeerMessage::AttestationQuestion(entry));
                 }
             }
         }
@@ -121,10 +121,11 @@ impl RaftGroupReplica {
         }
     }
 
-    /// Vouches for all that a departed replica has up to `entry`, if we can.
-    pub fn answer_voucher_question(&self, from: NodeId, entry: LogId, cx: &mut Context) {
+    /// Attests to all that a departed replica has up to `entry`, if we can.
+    pub fn answer_attestation_question(&self, from: NodeId, entry: LogId, cx: &mut Context) {
         if self.departure.is_none() && !self.is_state_behind_log() && self.raft.supersedes(entry) {
-            let envelope = Envelope { group: self.id().into(), body: PeerMessage::Voucher(entry) };
+            let envelope =
+                Envelope { group: self.id().into(), body: PeerMessage::Attestation(entry) };
             cx.effects.push(Effect::SendUnlessEventsAreMissing { to: from, envelope });
         }
     }

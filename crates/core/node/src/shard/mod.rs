@@ -566,10 +566,10 @@ impl Shard {
             {
                 self.with_replica(group, |it| it.propose_for_tier(term, command, cx))
             }
-            PeerMessage::VoucherQuestion(entry) => {
-                self.with_replica(group, |it| it.answer_voucher_question(from, entry, cx))
+            PeerMessage::AttestationQuestion(entry) => {
+                self.with_replica(group, |it| it.answer_attestation_question(from, entry, cx))
             }
-            PeerMessage::Voucher(entry) => self.note_voucher(from, id, entry, cx),
+            PeerMessage::Attestation(entry) => self.note_attestation(from, id, entry, cx),
             PeerMessage::Share(share, groups) => self.admission.hear_share(share, groups, cx),
             PeerMessage::Elected { term } if !cx.holds(group) => {
                 cx.effects.push(Effect::LeaderElsewhere { group: id, leader: from, term });
@@ -677,7 +677,7 @@ impl Shard {
                     cache_share.is_some_and(|it| replica.raft.bytes_in_memory() > it);
                 replica.raft.tick(is_over_share, cx);
                 replica.load /= 2;
-                replica.ask_for_vouchers(cx);
+                replica.ask_for_attestations(cx);
             }
             replica.tick(cx) || is_due
         });

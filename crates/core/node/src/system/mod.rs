@@ -538,8 +538,8 @@ impl SystemWorker {
             | PeerMessage::RowsQuestion(_)
             | PeerMessage::RowsAnswer(_)
             | PeerMessage::NumberingAnswer(_)
-            | PeerMessage::VoucherQuestion(_)
-            | PeerMessage::Voucher(_)
+            | PeerMessage::AttestationQuestion(_)
+            | PeerMessage::Attestation(_)
             | PeerMessage::Recount(..)
             | PeerMessage::Txn(_)
             | PeerMessage::Transfer(_) => {}
