@@ -3,10 +3,12 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, Event, NodeId, PartitionId, Request, RequestId};
-use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, STREAM, World};
+use kore_model::{Batch, Event, PartitionId, Request, RequestId};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Packet, STREAM, World};
 
-use crate::trusted::{A, A_MOMENT, B, C, GROUP, MANY, SMALL_LOG, is_blank, trust, world, write};
+use crate::trusted::{
+    A, A_MOMENT, B, C, GROUP, MANY, SMALL_LOG, is_blank, key, trust, world, write,
+};
 
 fn events(world: &World, host: HostId) -> Vec<u8> {
     let stream = world.cluster.map().catalog.streams[STREAM].id;
@@ -16,8 +18,17 @@ fn events(world: &World, host: HostId) -> Vec<u8> {
 /// Returns a cluster, and its events, which no log has any more.
 fn with_old_events() -> Judgement<(World, Vec<u8>)> {
     let mut world = world(3, SMALL_LOG)?;
+    while let [leader] = world.cluster.leaders(GROUP)[..]
+        && leader != A
+    {
+        world.cluster.kill(leader);
+        world.run_for(10 * A_MOMENT)?;
+        world.cluster.start(leader);
+        world.run_for(3 * A_MOMENT)?;
+    }
     write(&mut world, "shared", MANY)?;
     world.run_for(Duration::from_secs(125))?;
+    assert_eq!(world.cluster.leaders(GROUP), [A]);
     let events = events(&world, C);
     Ok((world, events))
 }
@@ -31,6 +42,15 @@ fn trust_without_events(world: &mut World) -> Judgement {
     }
     trust(world, [A, B])?;
     write(world, "kept", MANY)
+}
+
+fn leave_a_lost_history_on_c(world: &mut World) -> Judgement {
+    let copies = [A, B].map(|host| (host, world.cluster.copy_disk(host)));
+    write(world, "lost", 5)?;
+    world.run_for(3 * A_MOMENT)?;
+    world.cluster.kill(C);
+    copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+    trust_without_events(world)
 }
 
 fn lose_checkpoints(world: &World, host: HostId) {
@@ -47,8 +67,7 @@ fn has_returned(world: &mut World, old: &[u8]) -> Judgement<bool> {
 #[test]
 fn a_replica_whose_checkpoint_is_lost_keeps_the_last_copy() -> Judgement {
     let (mut world, old) = with_old_events()?;
-    world.cluster.kill(C);
-    trust_without_events(&mut world)?;
+    leave_a_lost_history_on_c(&mut world)?;
     lose_checkpoints(&world, C);
     world.cluster.start(C);
     assert!(has_returned(&mut world, &old)?);
@@ -58,15 +77,23 @@ fn a_replica_whose_checkpoint_is_lost_keeps_the_last_copy() -> Judgement {
 #[test]
 fn a_replica_keeps_the_last_copy_though_the_trusted_log_ended_uncommitted() -> Judgement {
     let (mut world, old) = with_old_events()?;
-    let copy = world.cluster.copy_disk(B);
-    world.cluster.network.intercept(|packet| match packet.envelope.group() {
-        GROUP if packet.from == NodeId(1) => Delivery::Drop,
-        _ => Delivery::Pass,
+    write(&mut world, "shared", 1)?;
+    let last_of_a = |world: &mut World| {
+        world.cluster.status(A).into_iter().find(|it| it.group == GROUP).unwrap().last_index
+    };
+    world.run_for(A_MOMENT)?;
+    let (copy, shared) = (world.cluster.copy_disk(B), last_of_a(&mut world));
+    let leader = world.cluster[A].node();
+    world.cluster.network.intercept(move |Packet { from, envelope, .. }| {
+        let is_lost = Some(*from) == leader && envelope.group() == GROUP;
+        let is_lost = is_lost && !envelope.is_raft_heartbeat() && !envelope.is_read_index();
+        if is_lost { Delivery::Drop } else { Delivery::Pass }
     });
     let label = world.history.next_id().label(0);
     let unknown = Batch::new().with_id(RequestId::undated(label.clone(), FOR_EVER));
-    let unknown = unknown.append(STREAM, Event::new("k", label));
-    world.call(Request::Batch(unknown), A_MOMENT / 10)?;
+    let unknown = unknown.put(key(), "unknown").append(STREAM, Event::new("k", label));
+    world.ask(A, Request::Batch(unknown), A_MOMENT)?;
+    assert!(last_of_a(&mut world) > shared, "only A has the entry");
     world.cluster.cut_power(A);
     world.cluster.network.heal();
     write(&mut world, "lost", 5)?;
@@ -84,12 +111,7 @@ fn a_replica_keeps_the_last_copy_though_the_trusted_log_ended_uncommitted() -> J
 fn a_replica_that_loses_its_checkpoint_while_it_starts_over_keeps_the_last_copy() {
     let story = || {
         let (mut world, old) = with_old_events()?;
-        let copies = [A, B].map(|host| (host, world.cluster.copy_disk(host)));
-        write(&mut world, "lost", 5)?;
-        world.run_for(3 * A_MOMENT)?;
-        world.cluster.kill(C);
-        copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
-        trust_without_events(&mut world)?;
+        leave_a_lost_history_on_c(&mut world)?;
         world.cluster.start(C);
         world.cluster.set_at_disk_limit(C, true);
         world.expect("C has started over", |world| is_blank(world, C))?;

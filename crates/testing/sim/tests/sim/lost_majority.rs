@@ -332,6 +332,7 @@ fn recover_while_c_restores(replicas: u32, lost: BTreeSet<NodeId>) -> Judgement 
 #[test]
 fn a_survivor_with_an_unsaved_snapshot_is_rebuilt_once() -> Judgement {
     let shape = Shape { segment_bytes: 8 << 10, log_bytes: 16 << 10, ..Shape::plain(3, 1) };
+    let shape = Shape { slice_bytes: 200, ..shape };
     let (mut world, group) = (World::new(shape, 0)?, RaftGroupId(0).into());
     let at_c = |world: &mut World| world.cluster.status(C).into_iter().find(|it| it.group == group);
     world.cluster.kill(C);
@@ -340,7 +341,7 @@ fn a_survivor_with_an_unsaved_snapshot_is_rebuilt_once() -> Judgement {
     world.cluster.start(C);
     world.expect("C has the state", |it| at_c(it).is_some_and(|c| c.restoring && c.keys == 200))?;
     [A, B].into_iter().for_each(|host| world.cluster.cut_power(host));
-    world.cluster[C].sync_micros = 2_000_000..2_000_001;
+    world.cluster[C].sync_micros = 100_000..100_001;
     world.expect("C has no leader", |it| at_c(it).is_some_and(|c| c.leader.is_none()))?;
 
     let (term, map) = (at_c(&mut world).unwrap().term, world.cluster.map().clone());
