@@ -172,7 +172,7 @@ Read these five first:
 | [kafka](kafka.md) | How does Kore speak Kafka's protocol? | Its requests become ordinary batches and reads. An idempotent producer's sequence is a row that its batch compares and sets. | Stands. `kafka-producers` closes two gaps. |
 | [kafka-producers](kafka-producers.md) | What of retries that differ, and of forgotten producers? | A retry is known by a digest of its records, and no producer is told that it is unknown. | Stands. Its record batches are now pipelined. |
 | [kafka-transactions](kafka-transactions.md) | Where do an open transaction's records wait? | As rows on their own partitions. One batch commits them, and publishes them in bounded steps. | Stands. |
-| [late-kafka-requests](late-kafka-requests.md) | What keeps a late Kafka request out of the next transaction? | Its client must repeat it, unless its connection is known to be current. | Stands. |
+| [late-kafka-requests](late-kafka-requests.md) | What keeps a late Kafka request out of the next transaction? | Its client must repeat it, unless its connection is known to be current. Only a setting exempts KafkaJS. | Stands. |
 | [unnamed-offsets](unnamed-offsets.md) | What stops a zombie whose Kafka transaction names no member? | A group that has had members refuses such offsets, unless its setting accepts them. | Stands. |
 | [kafka-admin-errors](kafka-admin-errors.md) | Where do admin requests, settings and sizes differ from Kafka's? | 280 requests were compared with a real broker. An event may have 4 MB, and compaction keeps the last record. | Stands. |
 | [kafka-topics](kafka-topics.md) | How do topics change while they are in use? | Settings change in the map by compare-and-set. A start offset is a row on its own partition. | Stands. |
@@ -231,6 +231,9 @@ Read these five first:
 | [forgotten-ids](forgotten-ids.md) | How does a partition know which chosen IDs it has forgotten? | A row keeps the dates that it has answered, and deleting it adds them to a short list of ranges. | Stands. |
 | [root-stays-off](root-stays-off.md) | How does a renewal leave root as it was? | The hash from `kore certs issue` only keeps root on. | Stands. |
 | [stored-origin](stored-origin.md) | From which map does the control group's log start? | From one that is stored. An older cluster logs its whole map at the upgrade, and voters compare their maps. | Stands. |
+| [absent-objects](absent-objects.md) | When is an object in a directory absent? | Only if the request has found the marker through the same descriptor, and a listing lacks the name. | In force. |
+| [discards](discards.md) | When may a node delete a replica that its map has dropped? | Once a majority of the group's replicas attests to its last entry, and misses no event. | Stands. |
+| [retried-changes](retried-changes.md) | How does a late retry of a change of the map apply only once? | It carries the map's version from before its first send, and is refused once its token may be forgotten. | Stands. |
 
 ## Names
 

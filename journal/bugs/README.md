@@ -518,7 +518,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2203-tier-failure-blamed-on-the-leader](bug-2203-tier-failure-blamed-on-the-leader.md) | A failed read of the tier was blamed on the partition's leader. | The error says that the tier's store did not give the events. | Fixed. |
 | [bug-2204-damaged-object-goes-unnoticed](bug-2204-damaged-object-goes-unnoticed.md) | A damaged object went unnoticed until somebody read it. | A leader reads each of its objects back once a week. | Fixed. |
 | [bug-2205-backlog-of-tiny-objects](bug-2205-backlog-of-tiny-objects.md) | A backlog of slow writes took an object and a commit for each batch. | An object that is cut late takes up to a day of events. | Fixed. |
-| [bug-2210-image-of-memory-deletes-objects](bug-2210-image-of-memory-deletes-objects.md) | A snapshot of the nodes' memory deletes the original's objects. | None. | Open. |
+| [bug-2210-image-of-memory-deletes-objects](bug-2210-image-of-memory-deletes-objects.md) | A snapshot of the nodes' memory deletes the original's objects. | A later sign from the same place stops deletions. | Open if the original wrote no later sign. |
 | [bug-2211-gap-beside-an-unlisted-object](bug-2211-gap-beside-an-unlisted-object.md) | After a recovery, events are a gap though an object has them. | None. | Open. |
 | [bug-2212-clearing-a-gap-deletes-earlier-events](bug-2212-clearing-a-gap-deletes-earlier-events.md) | Clearing a gap deleted the events before it. | `kore stream gaps --accept` logs the gap, and deletes nothing. | Fixed. |
 | [bug-2213-runaway-stream-with-no-quota](bug-2213-runaway-stream-with-no-quota.md) | A runaway stream with no quota can stop all new data. | Beside another stream, it is stopped by its growth. | Open for a lone stream. |
@@ -536,7 +536,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-2311-commit-unknown-after-a-restore](bug-2311-commit-unknown-after-a-restore.md) | A retried commit is called fenced after a restore, if its client keeps its epoch. | The answer is "unknown". | Fixed. |
 | [bug-2312-late-heartbeat-releases](bug-2312-late-heartbeat-releases.md) | A late heartbeat of KIP-848 passed for a release. | A revocation has an epoch of its own. | Fixed. |
 | [bug-2313-metadata-without-the-control-group](bug-2313-metadata-without-the-control-group.md) | A node without the control group describes topics as they were. | None. | Open. |
-| [bug-2314-retry-of-a-forgotten-record-batch](bug-2314-retry-of-a-forgotten-record-batch.md) | An idempotent producer's retry is not recognised once its row is gone or too old. | None. | Open. |
+| [bug-2314-retry-of-a-forgotten-record-batch](bug-2314-retry-of-a-forgotten-record-batch.md) | An idempotent producer's retry is not recognised once its row is gone or too old. | It times out if the events, or its timestamps, show that it may be stored. | Open in part. |
 | [bug-2309-lease-outlasts-the-records](bug-2309-lease-outlasts-the-records.md) | A transaction committed without records that had expired during a stop of its ID's partition. | One that is half an hour overdue can neither stage nor commit on a partition with no head. | Fixed. |
 | [bug-2206-live-keys-were-compressed-anew](bug-2206-live-keys-were-compressed-anew.md) | A compacted stream lost live keys, because its count compressed them anew. | Live events count no more than their share of their range's logged size. | Fixed. |
 | [bug-2215-restart-forgets-a-pass](bug-2215-restart-forgets-a-pass.md) | Live keys could still count more than they first took. | The log has how well they were first compressed. | Fixed. |
@@ -599,7 +599,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3000-fetched-file-outgrows-its-state](bug-3000-fetched-file-outgrows-its-state.md) | A transfer had to read a file many times the size of its state. | A peer that is too far from the end gets a new file. | Fixed. |
 | [bug-3001-reload-reads-a-slice-at-a-time](bug-3001-reload-reads-a-slice-at-a-time.md) | `recover` was slow on a survivor that had unloaded its state. | It reads larger chunks. | Fixed. |
 | [bug-3002-mark-outlives-its-map](bug-3002-mark-outlives-its-map.md) | A killed node waited for all its peers, if its map had just been written. | The log keeps the map that the last mark speaks for. | Fixed. |
-| [bug-3003-tied-votes-split-the-time](bug-3003-tied-votes-split-the-time.md) | After a pause, tied votes keep the time of a large cluster split. | None. | Open. |
+| [bug-3003-tied-votes-split-the-time](bug-3003-tied-votes-split-the-time.md) | Tied votes kept the time of a large cluster split. | Nodes pass on that a majority has had their time. | Fixed. |
 | [bug-2004-upgrade-on-a-full-disk](bug-2004-upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk. | The identity's second copy gives up its room. | Fixed. |
 | [bug-2600-old-backup-counts-as-synchronised](bug-2600-old-backup-counts-as-synchronised.md) | A backup of 0.1.0 counted as one of synchronised clocks, so with no NTP every restored key with a TTL waited. | It counts as one with no NTP. | Fixed. |
 | [bug-2601-cut-off-follower-reads-a-dropped-table](bug-2601-cut-off-follower-reads-a-dropped-table.md) | A replica that was cut off served a dropped table's pages. | A follower serves a page only to its leader. | Fixed. |
@@ -682,7 +682,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-3105-age-by-an-unchecked-clock](bug-3105-age-by-an-unchecked-clock.md) | A node judged an ID's age by whichever clock was at hand. | One rule gives the age two bounds, by a time that peers have checked. | Fixed. |
 | [bug-3106-waiting-retry-gets-a-late-abort](bug-3106-waiting-retry-gets-a-late-abort.md) | A dated retry of a committed batch was told "aborted". | The age is checked when the abort arrives, with a margin. | Fixed. |
 | [bug-3107-first-send-outlives-its-cancel](bug-3107-first-send-outlives-its-cancel.md) | A first send that a node held committed after its cancel. | The node dates it by its arrival. | Fixed. |
-| [bug-3108-paused-majority-sets-the-rest-back](bug-3108-paused-majority-sets-the-rest-back.md) | A paused majority set the other nodes back for good. | One was undone, for bug 3150. | Open. |
+| [bug-3108-paused-majority-sets-the-rest-back](bug-3108-paused-majority-sets-the-rest-back.md) | A paused majority sets the other nodes back. | A node that ran on takes them along once NTP agrees with it. | Open without NTP. |
 | [bug-3150-one-jump-takes-all-along](bug-3150-one-jump-takes-all-along.md) | One monotonic clock's jump ended every key and ID, and retries ran twice. | The fix of bug 3108 is undone. | Fixed. |
 | [bug-3151-leaders-monotonic-clock-jumps](bug-3151-leaders-monotonic-clock-jumps.md) | A jump of a leader's monotonic clock ends its partitions' keys early. | A follower that is behind objects, and a stamp stays near its check. | Fixed. |
 | [bug-4100-fast-clock-wins-a-tie](bug-4100-fast-clock-wins-a-tie.md) | One fast clock ends keys early while another node is down. | A wide tie stops service, and a narrow one goes to the slower clock. | Fixed. |
@@ -728,7 +728,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-8001-late-record-in-a-new-topic](bug-8001-late-record-in-a-new-topic.md) | A late record batch was published again in a topic that was made again. | A transaction with both topics aborts, if its records in one may be late. | Fixed. |
 | [bug-8200-transfer-in-debt](bug-8200-transfer-in-debt.md) | A node that had caught up under writes fetched nothing for half a minute once they stopped. | What a transfer fetches ahead of its rate is owed to the writes. | Fixed. |
 | [bug-9000-new-voters-after-new-racks](bug-9000-new-voters-after-new-racks.md) | A change of racks, and then of voters, deleted every key. | The map from which the control group's log starts is stored, and never derived. | Fixed. |
-| [bug-9100-tests-that-race](bug-9100-tests-that-race.md) | Tests failed on a busy machine with no fault in Kore. | A test waits for a state, and repeats a try whose premise a timeout may have spoilt. It never counts such a try as a pass. | Fixed. |
+| [bug-9100-tests-that-race](bug-9100-tests-that-race.md) | Tests failed on a busy machine with no fault in Kore, and others passed because they were slow. | Wait for states, and repeat a try that a timeout may have spoilt. | Fixed. |
 | [bug-9200-ttl-differs-after-forwarding](bug-9200-ttl-differs-after-forwarding.md) | A TTL of no whole millisecond made a retry another batch. | A node's parsers make a `Lifetime`, which has whole, bounded milliseconds. So a request equals its forwarded copy. | Fixed. |
 | [bug-9201-huge-keep-stops-a-node](bug-9201-huge-keep-stops-a-node.md) | One question with a huge time to keep ended a node. | An inspection's time to keep is bounded like a batch's, on every interface. | Fixed. |
 | [bug-9202-first-send-without-a-key](bug-9202-first-send-without-a-key.md) | A first send with no key was ignored. | `Idempotency-First-Sent` without `Idempotency-Key` gets 400. | Fixed. |
@@ -770,3 +770,75 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-9615-image-without-authorities](bug-9615-image-without-authorities.md) | The container image could not use S3. | The image installs `ca-certificates`. | Fixed. |
 | [bug-9616-restore-counts-inflated-sizes](bug-9616-restore-counts-inflated-sizes.md) | A restore to a time deleted events within a stream's size limit. | What a restore or a standby stores is a copy, whose size no limit counts. | Fixed. |
 | [bug-9617-restore-writes-deleted-events](bug-9617-restore-writes-deleted-events.md) | A restore to a time filled a disk with events that retention had deleted. | The replay deletes events where the log did. | Fixed. |
+| [bug-9001-half-surrogate-in-a-name](bug-9001-half-surrogate-in-a-name.md) | Half a surrogate pair in a name hid a row from filters. | A member's name is decoded only to compare it, and one that cannot be decoded matches no path. | Fixed. |
+| [bug-9002-look-up-sorts-by-routing-key](bug-9002-look-up-sorts-by-routing-key.md) | A look-up sorted equal fields by routing key. | An index's entry has the key before the routing key. | Fixed. |
+| [bug-9003-failed-reads-stop-a-node](bug-9003-failed-reads-stop-a-node.md) | Failed reads of the log stopped a running node. | The log needs no read in order to go on. | Fixed. |
+| [bug-9004-damaged-segment-is-not-synced](bug-9004-damaged-segment-is-not-synced.md) | A damaged segment was never synced again. | A checkpoint syncs every segment that has unsynced events, damaged or not. | Fixed. |
+| [bug-9005-retention-of-zero](bug-9005-retention-of-zero.md) | A retention with no age, or a negative one, deleted every event. | No 0 in a native request deletes anything. | Fixed. |
+| [bug-9006-recover-gives-up-running-nodes](bug-9006-recover-gives-up-running-nodes.md) | `recover` gave up nodes that refused a login. | A node is lost only if it gives no answer at all, and no peer hears it. | Fixed. |
+| [bug-9007-recover-with-no-names](bug-9007-recover-with-no-names.md) | `recover --yes` with no names said that all was well. | An empty plan is reported only if it holds without the nodes that gave no status. | Fixed. |
+| [bug-9008-resumed-tail-in-a-new-stream](bug-9008-resumed-tail-in-a-new-stream.md) | A resumed HTTP tail skipped the events of a stream that was made again. | A reader over HTTP is told its stream's ID, and gives it back. | Fixed. |
+| [bug-9009-reads-during-a-move](bug-9009-reads-during-a-move.md) | During a move, trimmed events were served, and reads from a time failed. | A leaving replica answers only for the holes of a new one. The new one's start and events complete the answer. | Fixed. |
+| [bug-9010-quota-during-a-move](bug-9010-quota-during-a-move.md) | During a move, a full stream took its quota again. | A quota counts a hole by its logged size. | Fixed. |
+| [bug-9011-late-retry-of-a-change](bug-9011-late-retry-of-a-change.md) | A retried drop deleted the new table of that name. | A change of the map applies once, however late its retry, or is refused as too old. | Fixed. |
+| [bug-9012-rebuild-is-ordered-again](bug-9012-rebuild-is-ordered-again.md) | `recover` rebuilt one group again and again. | A survivor saves its fetched state before it ends its rebuild. | Fixed. |
+| [bug-9013-returning-replica-deletes-the-last-copy](bug-9013-returning-replica-deletes-the-last-copy.md) | After `trust-disk`, a returning replica deleted the last copy of sound events. | A Raft group also records its offsets at the last entry that it knows to have been committed before an epoch. | Fixed. |
+| [bug-9014-last-copy-that-nothing-names](bug-9014-last-copy-that-nothing-names.md) | A returning replica can still delete the last copy of old events. | None yet. | Open. |
+| [bug-9015-unlisted-object-beside-a-gap](bug-9015-unlisted-object-beside-a-gap.md) | A leader could delete an unlisted object that had the last copy of events. | An object that overlaps a listed one is garbage only if the leader has all its events elsewhere. | Fixed. |
+| [bug-9016-move-passes-returned-events](bug-9016-move-passes-returned-events.md) | A move did not wait for events that had returned into an accepted gap. | During a move, an accepted gap counts as missing until every holder that is not silent has said that it lacks the gap's next event. | Fixed. |
+| [bug-9017-events-uncounted-for-good](bug-9017-events-uncounted-for-good.md) | After a disk was replaced, some events were uncounted for good. | Any replica that has uncounted events as first stored reports their size. | Fixed. |
+| [bug-9018-replacement-ends-a-removal](bug-9018-replacement-ends-a-removal.md) | Replacing a disk ended a drain or a removal in silence. | A replacement inherits a drain or a removal, and the command follows it. | Fixed. |
+| [bug-9019-later-start-skips-events](bug-9019-later-start-skips-events.md) | A later member's start can skip events. | Open: a group does not record that it began at the oldest event, so the next member of the empty group counts as its first. | Fixed. |
+| [bug-9101-power-cuts-lost-no-direct-write](bug-9101-power-cuts-lost-no-direct-write.md) | Power cuts on real processes lost no write of the log, so they could not show a missing sync. | Both rigs drop and tear unsynced direct writes. | Fixed. |
+| [bug-9102-lost-only-replica-is-not-reported](bug-9102-lost-only-replica-is-not-reported.md) | An only replica on a disk from before it came had no leader, and nothing asked for `recover`. | It stays on probation, and says that a majority has lost data. | Fixed. |
+| [bug-9103-unchecked-letters](bug-9103-unchecked-letters.md) | A peer's spoilt sub-batch could enter the log, and stop every replica. | The leader checks it first. | Fixed. |
+| [bug-9104-three-wrong-checks-of-the-simulator](bug-9104-three-wrong-checks-of-the-simulator.md) | Six seeds failed for faults of the simulator's checks. | Each check waits for its premise, or judges by what was published. | Fixed. |
+| [bug-9105-deferred-replay-panics](bug-9105-deferred-replay-panics.md) | A deferred replay panicked on an entry that it could not decode. | Replay checks the entry, and returns the error. | Fixed. |
+| [bug-9211-woken-node-runs-an-abandoned-request](bug-9211-woken-node-runs-an-abandoned-request.md) | A node that woke from a long pause ran an abandoned request. | After a pause of over a minute, a node closes its clients' connections unread, with those that wait to be accepted and the detours through it. | Fixed. |
+| [bug-9212-retry-as-another-user](bug-9212-retry-as-another-user.md) | A library paid twice when its token file got another user's token. | A client keeps the user of its first token. It ignores any other user's token in the file, and logs a warning. | Fixed. |
+| [bug-9312-old-processor-makes-dead-letters](bug-9312-old-processor-makes-dead-letters.md) | A processor of 0.2.0 turned every event into a dead letter. | A group request of an unknown kind is refused as `incompatible`, which stops such a processor before it passes anything. | Fixed. |
+| [bug-9313-group-error-shows-keys](bug-9313-group-error-shows-keys.md) | A group's last error showed keys of a table that the user could not read. | A retry shows only to a reader of its stream, and its error only to a reader of all tables. | Fixed. |
+| [bug-9314-later-start-skips-a-backlog](bug-9314-later-start-skips-a-backlog.md) | After a lost session, a later member's start skipped the group's backlog. | A group remembers the partitions that its former members read, and takes no start for them. | Fixed. |
+| [bug-9315-negative-offset-cancels-a-start](bug-9315-negative-offset-cancels-a-start.md) | An aborted Kafka transaction made a native group that starts at the end read all history. | A negative offset counts as none when a start is committed, as it does when offsets are fetched. | Fixed. |
+| [bug-9316-replay-gives-anothers-letters](bug-9316-replay-gives-anothers-letters.md) | A replay gave one group the dead letters of another. | A replay takes the letters of one group, which must be named if the stream has those of several. | Fixed. |
+| [bug-9317-replay-hangs-at-a-full-stream](bug-9317-replay-hangs-at-a-full-stream.md) | A replay hung in silence while its target was full. | A replay fails with its last refusal once nothing has committed for its timeout. | Fixed. |
+| [bug-9318-letters-expire-in-a-remade-stream](bug-9318-letters-expire-in-a-remade-stream.md) | Dead letters expired if their stream was created again under a running processor. | A processor checks the retention of its dead letters before each letter. | Fixed. |
+| [bug-9319-reset-group-expires](bug-9319-reset-group-expires.md) | Kafka's expiry deleted a group that only a native reset had used. | A group that a native reset creates is native. | Fixed. |
+| [bug-9320-large-message-on-a-slow-link](bug-9320-large-message-on-a-slow-link.md) | A large batch or value never crossed a slow link. | A library closes a connection only when no byte has come, and a node sends a sign of life while a call arrives slowly. | Fixed. |
+| [bug-9321-rust-member-keeps-a-dead-connection](bug-9321-rust-member-keeps-a-dead-connection.md) | A Rust member never left one dead connection. | New requests take a new gRPC connection once the old one has owed a response for two seconds. | Fixed. |
+| [bug-9322-python-takes-none-for-zero](bug-9322-python-takes-none-for-zero.md) | Python took a missing amount for 0. | A required number that is `None` raises `TypeError`. | Fixed. |
+| [bug-9323-java-merges-half-surrogates](bug-9323-java-merges-half-surrogates.md) | Java made one key of two that had half a surrogate pair. | Text that UTF-8 cannot encode is refused. | Fixed. |
+| [bug-9400-cached-absence-renews-the-lease](bug-9400-cached-absence-renews-the-lease.md) | A mount that caches look-ups let both sites commit. | In a directory, an object is absent only if a fresh listing lacks it. | Fixed. |
+| [bug-9401-no-record-passes-for-no-rival](bug-9401-no-record-passes-for-no-rival.md) | Two locations were both promoted, if a node was down at the set-up. | A location is promoted only if its lease or its fence is known to be the first, or on an operator's word. | Fixed. |
+| [bug-9402-paused-site-outlives-its-lease](bug-9402-paused-site-outlives-its-lease.md) | A paused site committed, though its clocks showed that its lease was over. | Whatever the wall clock or a peer's time gains on a node's monotonic clock counts against its site lease. | Fixed. |
+| [bug-9403-promotion-after-a-bare-forget](bug-9403-promotion-after-a-bare-forget.md) | After a bare `standby forget`, `promote` waited out a lease that nobody needed. | A standby's machine that finds a node with no need of the lease says so in the store, and `promote` reads that up to its decision. | Fixed. |
+| [bug-9404-flickering-volume-lowers-the-cut](bug-9404-flickering-volume-lowers-the-cut.md) | A promotion went back an hour if the store's volume went twice. | Each request to a directory stays with the volume in which it found the marker. No cut is chosen before one that the command or a standby has seen. | Fixed. |
+| [bug-9405-switch-drops-returned-events](bug-9405-switch-drops-returned-events.md) | A planned switch dropped events that had returned into a gap. | When events return, `follow` takes a base, no point is final before that, and the standby begins again from it. | Fixed. |
+| [bug-9406-lone-clock-jumps](bug-9406-lone-clock-jumps.md) | One clock that jumped while the others rebooted ended keys early. | A time that one machine has measured is in doubt if most wall clocks are 0.75 s off it, either way. | Fixed. |
+| [bug-9407-export-after-a-pause](bug-9407-export-after-a-pause.md) | An export after a pause succeeded, and its import ended keys early. | An export of rows with a TTL fails if its own clock, or a node that ran on, shows that cluster time is behind. | Fixed. |
+| [bug-9408-slews-leave-a-tie-for-good](bug-9408-slews-leave-a-tie-for-good.md) | After slews of 40 ms, a returning node tied with the survivor for good. | Both sides of a tie read the wall clocks by the offset that a majority has had last. | Fixed. |
+| [bug-9409-no-tie-ends-after-a-leap-second](bug-9409-no-tie-ends-after-a-leap-second.md) | After a leap second, NTP ended no tie. | The offset by which a tie is judged has a sign. | Fixed. |
+| [bug-9410-standby-beside-a-down-node-never-renews](bug-9410-standby-beside-a-down-node-never-renews.md) | A standby that was set up beside a down node never renewed. | `follow` stores the site's addresses before its first grant. | Fixed. |
+| [bug-9411-earlier-directory-renews-in-vain](bug-9411-earlier-directory-renews-in-vain.md) | A standby's machine on its earlier directory renewed in vain. | A process whose directory is not its node's last takes a new seat, and a renewal counts only if a node admits it. | Fixed. |
+| [bug-9412-forget-at-another-cluster](bug-9412-forget-at-another-cluster.md) | `standby forget` at another cluster stopped the location's own. | `forget` deletes nothing unless the location is that of the cluster which answers. | Fixed. |
+| [bug-9413-staggered-power-cut-delays-timers](bug-9413-staggered-power-cut-delays-timers.md) | After a staggered power cut, every timer was late. | Time that one machine ran alone after a stop is part of that stop, if synchronised clocks show it. | Fixed. |
+| [bug-9414-own-fence-passes-for-a-rival](bug-9414-own-fence-passes-for-a-rival.md) | A location took its own fence for a rival's. | A fence is a rival's only if none of this location's requests supersedes it. | Fixed. |
+| [bug-9415-manifest-beneath-the-volume](bug-9415-manifest-beneath-the-volume.md) | A base was reported whose manifest was beneath an unmounted volume. | A backup counts only if the store lists all its objects after the manifest was written. | Fixed. |
+| [bug-9416-standby-cannot-restart-in-an-outage](bug-9416-standby-cannot-restart-in-an-outage.md) | A standby that restarted while the store was away stopped the first site. | A machine keeps its right to renew in its directories and in memory, and clears both before it says that it has stopped. | Fixed. |
+| [bug-9417-promoted-node-cannot-restart](bug-9417-promoted-node-cannot-restart.md) | A node of a promoted site could not restart under its supervisor. | The directory records its promotion. | Fixed. |
+| [bug-9418-switch-waits-for-rare-points](bug-9418-switch-waits-for-rare-points.md) | With rare restore points, a planned switch fenced the site and failed. | A fence makes points due every two seconds. | Fixed. |
+| [bug-9500-transaction-commits-without-refused-records](bug-9500-transaction-commits-without-refused-records.md) | A Kafka transaction committed in part, with its offsets, after Kore had refused some records. | A refusal makes the transaction abort-only, or its records owed. | Fixed. |
+| [bug-9501-self-assigned-consumer-cannot-commit](bug-9501-self-assigned-consumer-cannot-commit.md) | A self-assigned consumer of KIP-848 could not commit, and skipped events. | In an empty group, a negative generation names no member. | Fixed. |
+| [bug-9502-aiokafka-resets-after-a-failover](bug-9502-aiokafka-resets-after-a-failover.md) | aiokafka took an error of OffsetFetch for a missing offset, and skipped events. | Each partition has the error too. | Fixed. |
+| [bug-9503-client-taken-for-kafkajs](bug-9503-client-taken-for-kafkajs.md) | kafka-python passed for KafkaJS, so one late EndTxn committed aborted records. | The exemption is a setting. | Fixed. |
+| [bug-9504-franz-go-sees-no-features](bug-9504-franz-go-sees-no-features.md) | franz-go 1.22 often saw no features, and kept its epoch. | The refusal of ApiVersions makes it ask again. | Fixed. |
+| [bug-9505-old-position-in-a-new-topic](bug-9505-old-position-in-a-new-topic.md) | A member of KIP-848 committed its old position to a topic that was made again. | It may commit only what it holds, until it has released the dropped stream. | Fixed. |
+| [bug-9506-negative-offset-hides-the-lag](bug-9506-negative-offset-hides-the-lag.md) | A committed offset of -1 hid a group's lag from the metric. | It counts from the oldest event. | Fixed. |
+| [bug-9507-event-from-before-1970](bug-9507-event-from-before-1970.md) | One event from before 1970 was the answer to look-ups by time. | Searches pass over negative times. | Fixed. |
+| [bug-9508-deleted-group-forgets-its-members](bug-9508-deleted-group-forgets-its-members.md) | After `kore group delete`, or 7 idle days, a zombie's unnamed offsets were taken. | The row that remembers a group's members never goes. | Fixed. |
+| [bug-9509-broken-link-hides-a-broker](bug-9509-broken-link-hides-a-broker.md) | One broken link hid a broker, so lists of groups were short and consumers never started. | Every leader is listed. | Fixed. |
+| [bug-9510-offsets-sent-back-after-an-abort](bug-9510-offsets-sent-back-after-an-abort.md) | franz-go 1.18 and kafka-python 2 committed no offsets after an abort. | One gets a code that it repeats, and the other's are taken unproven. | Fixed. |
+| [bug-9511-login-stops-kafkajs](bug-9511-login-stops-kafkajs.md) | A secured node without its peers stopped KafkaJS's consumers for good. | It closes the connection after the SASL exchange. | Fixed. |
+| [bug-9512-consumers-stall-at-a-lagging-follower](bug-9512-consumers-stall-at-a-lagging-follower.md) | Kafka's consumers stalled in silence at a full or cut-off follower. | They use only followers that the leader has in step. | Fixed. |
+| [bug-9513-retention-erases-settings-of-compaction](bug-9513-retention-erases-settings-of-compaction.md) | A native change of retention erased an uncompacted topic's settings for compaction. | It rewrites only the policy and the limits. | Fixed. |
+| [bug-9514-librdkafka-hangs-after-a-stop](bug-9514-librdkafka-hangs-after-a-stop.md) | librdkafka's transactional producers hang after a stop of all brokers. | None in Kore: it hangs on Kafka too. The manual names a setting. | The client's own. |
