@@ -63,7 +63,9 @@ pub async fn with_first_send(lab: &Relayed<'_>) -> Result<()> {
     let (it, now) = (Payments::new(lab, "dated", DAY).await?, UNIX_EPOCH.elapsed()?);
     for (name, delta, sent, expected) in [
         ("in time", 1, now - DAY / 2, "committed"),
-        ("in time", 1, now - 2 * DAY, "committed"),
+        ("in time", 1, now - DAY * 3 / 4, "committed"),
+        // That may be an earlier use of the name, whose outcome is forgotten.
+        ("in time", 1, now - 2 * DAY, "too_old"),
         ("in time", 2, now - DAY / 2, "id_reused"),
         ("late", 1, now - DAY - KEEP, "too_old"),
         ("of another year", 1, now + 365 * DAY, "id_from_future"),
