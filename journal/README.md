@@ -231,7 +231,7 @@ Read these five first:
 | [forgotten-ids](forgotten-ids.md) | How does a partition know which chosen IDs it has forgotten? | A row keeps the dates that it has answered, and deleting it adds them to a short list of ranges. | Stands. |
 | [root-stays-off](root-stays-off.md) | How does a renewal leave root as it was? | The hash from `kore certs issue` only keeps root on. | Stands. |
 | [stored-origin](stored-origin.md) | From which map does the control group's log start? | From one that is stored. An older cluster logs its whole map at the upgrade, and voters compare their maps. | Stands. |
-| [absent-objects](absent-objects.md) | When is an object in a directory absent? | Only if the request has found the marker through the same descriptor, and a listing lacks the name. | In force. |
+| [absent-objects](absent-objects.md) | When is an object in a directory absent? | Only if the request has found the marker through the same descriptor, and a listing lacks the name. | Stands. |
 | [discards](discards.md) | When may a node delete a replica that its map has dropped? | Once a majority of the group's replicas attests to its last entry, and misses no event. | Stands. |
 | [retried-changes](retried-changes.md) | How does a late retry of a change of the map apply only once? | It carries the map's version from before its first send, and is refused once its token may be forgotten. | Stands. |
 

@@ -788,7 +788,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-9016-move-passes-returned-events](bug-9016-move-passes-returned-events.md) | A move did not wait for events that had returned into an accepted gap. | During a move, an accepted gap counts as missing until every holder that is not silent has said that it lacks the gap's next event. | Fixed. |
 | [bug-9017-events-uncounted-for-good](bug-9017-events-uncounted-for-good.md) | After a disk was replaced, some events were uncounted for good. | Any replica that has uncounted events as first stored reports their size. | Fixed. |
 | [bug-9018-replacement-ends-a-removal](bug-9018-replacement-ends-a-removal.md) | Replacing a disk ended a drain or a removal in silence. | A replacement inherits a drain or a removal, and the command follows it. | Fixed. |
-| [bug-9019-later-start-skips-events](bug-9019-later-start-skips-events.md) | A later member's start can skip events. | Open: a group does not record that it began at the oldest event, so the next member of the empty group counts as its first. | Fixed. |
 | [bug-9101-power-cuts-lost-no-direct-write](bug-9101-power-cuts-lost-no-direct-write.md) | Power cuts on real processes lost no write of the log, so they could not show a missing sync. | Both rigs drop and tear unsynced direct writes. | Fixed. |
 | [bug-9102-lost-only-replica-is-not-reported](bug-9102-lost-only-replica-is-not-reported.md) | An only replica on a disk from before it came had no leader, and nothing asked for `recover`. | It stays on probation, and says that a majority has lost data. | Fixed. |
 | [bug-9103-unchecked-letters](bug-9103-unchecked-letters.md) | A peer's spoilt sub-batch could enter the log, and stop every replica. | The leader checks it first. | Fixed. |
