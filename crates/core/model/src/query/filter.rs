@@ -94,6 +94,14 @@ impl Predicate {
                     "`{text:.100}` is not a path, one of = != < <= > >=, and a value, as in `/amount >= 100`"
                 ))
             })?;
+            // Otherwise a condition with no symbol, such as `/a is null`, would begin the next one's path.
+            if path.split_whitespace().skip(1).any(|word| word.starts_with('/')) {
+                return Err(malformed(format!(
+                    "`{:.100}` has several paths: each condition needs one of = != < <= > >=, and \
+                     only `and` joins two",
+                    path.trim()
+                )));
+            }
             let mut values = serde_json::Deserializer::from_str(rest).into_iter::<&RawValue>();
             let first = values.next().and_then(Result::ok);
             let next =

@@ -54,3 +54,12 @@ async fn an_expiry_beyond_the_longest_ttl_is_not_cut_short() {
     kore.feed("table import orders -", b"key,value,expires\nfar,paid,2999-01-01T00:00Z\n").text();
     assert_eq!(kore.client.get(key("far")).await.unwrap().unwrap().expires, None);
 }
+
+#[tokio::test]
+async fn an_export_refuses_a_condition_in_words_wherever_it_stands() {
+    let kore = Kore::start(1).await;
+    for words in ["/a in (1,2) and", "/a is null AND", "/a between 1 and 5 and", "/a is null or"] {
+        let export = kore.run(&format!("table export orders --where '{words} /amount > 0'"));
+        export.failed(2, &["has several paths"]);
+    }
+}
