@@ -87,8 +87,10 @@ pub fn columns<const N: usize>(
     heading: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> fmt::Result {
+    /// A longer cell shifts only its own row. A format panics at a width above 65,535.
+    const WIDTH_MAX: usize = 512;
     let rows: Vec<_> = [heading.map(String::from)].into_iter().chain(rows).collect();
-    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    let width = |at: usize| rows.iter().map(|row| row[at].chars().take(WIDTH_MAX).count()).max();
     let widths: Vec<usize> = (0..N - 1).filter_map(width).collect();
     for row in &rows {
         for (cell, &width) in row.iter().zip(&widths) {

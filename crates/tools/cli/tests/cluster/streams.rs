@@ -137,3 +137,10 @@ async fn dropping_a_stream_ends_its_tails_and_a_new_one_starts_from_zero() {
     assert_eq!(kore.values(0).await, ["new"]);
     assert_eq!(soon(tail.next()).await.unwrap().err(), unknown.err());
 }
+
+#[tokio::test]
+async fn the_command_prints_the_receipt_of_an_event_with_a_very_long_key() {
+    let kore = Kore::start(1).await;
+    let key = "k".repeat(70_000);
+    assert!(kore.run(&format!("stream append payments paid --key {key}")).text().contains(&key));
+}
