@@ -60,6 +60,18 @@ impl Page {
         Self { next: next.min(self.next), batches: self.batches.slice(..len), ..self }
     }
 
+    /// The offset before which are the events that have replaced any that compaction removed from the
+    /// page. A reader that stops earlier may have no event at all of their keys.
+    pub fn replaced_before(&self) -> Offset {
+        let (mut rest, mut before) = (&self.batches[..], Offset(0));
+        while let Ok(batch) = RecordBatch::peek(rest) {
+            before = batch.compacted.map_or(before, |it| before.max(it.clean_to));
+            rest = rest.get(batch.len..).unwrap_or_default();
+        }
+        // A recovery may have cut those events off.
+        before.min(self.end)
+    }
+
     pub fn records(&self) -> PageRecords {
         let records = kore_records::decode(self.batches.clone());
         PageRecords { records, expected_offset: self.first, next: self.next }

@@ -4,6 +4,8 @@
 //! age. On a full disk no newer event comes to push it out. So the log start offset moves into it, and
 //! the rest of it is copied to a new segment.
 //!
+//! So is the rest of a trimmed segment that a full stream's quota counts whole.
+//!
 //! - The copy needs room only for what the limit keeps.
 //! - The copy is durable before the segment is deleted. If a crash leaves both, the later file wins.
 
@@ -12,6 +14,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use kore_model::{Offset, Retention, Timestamp};
 
+use super::file_name::SegmentOrigin;
 use super::hold::overlaps_any;
 use super::index::Extent;
 use super::partition_log::PartitionLog;
@@ -68,14 +71,15 @@ impl PartitionLog {
         };
         let quarter =
             self.first_quarter_before(&segment, retention, segment.summary.last_commit_time)?;
-        let is_overlong = quarter.is_some_and(|end| end <= start_offset);
-        if !is_overlong && !self.is_oversized(&segment, retention) {
+        let is_urgent =
+            quarter.is_some_and(|end| end <= start_offset) || self.fills_quota(&segment);
+        if !is_urgent && !self.is_oversized(&segment, retention) {
             return Ok(None);
         }
         let extents = self.extents(&segment)?;
         let dropped = &extents[..extents.partition_point(|it| it.end <= start_offset)];
         let first = dropped.last().map_or(segment.file_id.first, |it| it.end);
-        let least = if is_overlong { 0 } else { self.segment_limits(retention).bytes };
+        let least = if is_urgent { 0 } else { self.segment_limits(retention).bytes };
         let is_worth_it = dropped.iter().map(|it| it.len as u64).sum::<u64>() > least;
         Ok(is_worth_it.then_some((segment, first)))
     }
@@ -96,6 +100,14 @@ impl PartitionLog {
         }
         let is_intact = |list: &SegmentList| list.is_intact(segment);
         self.replace_segments(draft, is_intact).map(drop)
+    }
+
+    /// Whether the stream has been full since its last event, and its quota counts all of the segment.
+    fn fills_quota(&self, segment: &EventSegment) -> bool {
+        let is_counted_whole = segment.summary.compacted.is_some()
+            || segment.file_id.origin() == SegmentOrigin::EarlierRelease;
+        let end = self.end();
+        is_counted_whole && self.requested_pass.lock().wanted == end
     }
 
     /// Whether the segment is far larger than the retention would now let it grow.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kafka_protocol::ResponseError as Code;
-use kore_model::{Batch, Event, Key, NotAttempted, Outcome};
+use kore_client::{Fetch, Start};
+use kore_model::{Batch, Event, Key, NotAttempted, Offset, Outcome, StreamPartition};
 use serde_json::{Value, json};
 
 use crate::kafka::wire::{self, PRODUCE, Wire};
@@ -191,4 +192,23 @@ async fn a_clusters_only_stream_is_stopped_before_it_stops_the_tables() {
         matches!(why, NotAttempted::StreamFull { .. })
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_trim_makes_room_in_a_compacted_stream() {
+    let kore = Kore::start(1).await;
+    kore.run("stream create prices --partitions 1 --compact --quota 4MB").text();
+    let price = |item| Batch::new().append("prices", Event::new(format!("{item}"), noise(100_000)));
+    let mut count = 0;
+    while !is_full(&kore, price(count)).await {
+        count += 1;
+    }
+    until("the quota has had all of it compacted", async || {
+        let last = Fetch::new("prices", StreamPartition(0), Start::Offset(Offset(count - 1)));
+        kore.client.fetch(last).await.unwrap().replaced_before() == Offset(count)
+    })
+    .await;
+    kore.run(&format!("stream trim prices --partition 0 --before {} --yes", count - 1)).text();
+    until("there is room", async || !is_full(&kore, price(count)).await).await;
+    assert_eq!(kore.run("stream fetch prices --json").text().lines().count(), 2);
 }
