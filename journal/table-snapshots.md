@@ -59,7 +59,7 @@ keys with the ordered index, so a table that keeps its order for good would need
 - A reader first asks every partition for a count. So a partition that is down fails the reader, and pauses nobody.
   That also waits until expired rows are deleted, so no snapshot has a row that had expired when its scan began.
 - A snapshot has a lease. The node that serves a page renews it on all partitions once half has passed, so a client
-  sends nothing but pages, and a short scan logs no renewal. Counting readers was rejected: one that dies never leaves.
+  sends nothing but pages, and a short scan logs no renewal. A longer one has since come to [renew early too](bugs/bug-9708-scan-is-evicted-before-abandoned-ones.md). Counting readers was rejected: one that dies never leaves.
 - A replica drops snapshots once their old rows take more memory than one snapshot would if every row were replaced, or
   at once near the node's limit. The first bound was the table's own size. But a small row takes three times as much as
   an old row, so a program that rewrote each row as it scanned would have lost its snapshot partway.

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use kore_commit::Message;
 use kore_model::{
-    Collection, Instant, Invalid, NotAttempted, Resource, Response, Scan, ScanPage, ScanView,
-    SnapshotId, TableId,
+    Collection, Instant, Invalid, NotAttempted, PartitionId, Resource, Response, Scan, ScanPage,
+    ScanSpan, ScanView, SnapshotId, TableId,
 };
 use kore_partition::{
     ApplyPosition, PageRead, RaftGroupState, ReadTime, TimeBasis, snapshot_to_add_up,
@@ -273,7 +273,9 @@ impl Scanner {
         match scan.view {
             ScanView::Snapshot(id) => {
                 page.snapshot = Some(id);
-                page.is_renewal_due = self.leases.note_read((id, table), now);
+                let is_first = scan.cursor.is_empty()
+                    && (scan.partition == PartitionId(0) || scan.span == ScanSpan::RaftGroup);
+                page.is_renewal_due = self.leases.note_read((id, table), is_first, now);
             }
             ScanView::Live => {}
             _ if page.is_done => {}

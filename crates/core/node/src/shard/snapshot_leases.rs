@@ -16,9 +16,12 @@ use crate::context::{Context, Interval};
 
 /// The most snapshots that a replica holds. Each takes about 300 bytes besides its rows.
 const SNAPSHOTS_MAX: usize = 4096;
-/// How many stay once there have been more. At the highest rate of cuts, taking so many lasts longer
-/// than a scan with the default lease waits to renew its own.
+/// How many stay once there have been more.
 const SNAPSHOTS_KEPT: usize = SNAPSHOTS_MAX * 7 / 8;
+/// A scan that goes on for this long renews its snapshot, and again each time that it has gone on for
+/// [`RENEWAL_GROWTH`] times as long. Only by that does every replica know it from an abandoned one.
+const FIRST_RENEWAL: Duration = Duration::from_millis(250);
+const RENEWAL_GROWTH: u32 = 4;
 const EXPIRY_PERIOD: Duration = Duration::from_secs(1);
 /// What the snapshots of all of a cluster's Raft groups may take, however small their tables are.
 /// Each group has its share.
@@ -51,9 +54,9 @@ impl Lease {
         (self.renewed + self.period * 3 / 2).min(self.taken + limits::SNAPSHOT_AGE_MAX)
     }
 
-    /// Whether a scan has come back for more, and seems to be going on.
-    fn is_in_use(&self, now: Instant) -> bool {
-        self.renewed > self.taken && now - self.renewed <= self.period
+    /// For how long its scan has come back for more, or zero unless that seems to be going on.
+    fn time_in_use(&self, now: Instant) -> Duration {
+        if now - self.renewed <= self.period { self.renewed - self.taken } else { Duration::ZERO }
     }
 }
 
@@ -68,12 +71,13 @@ impl SnapshotLeases {
     }
 
     /// Notes that a page was read. Returns whether every Raft group must now renew the snapshot.
-    pub fn note_read(&mut self, key: SnapshotKey, now: Instant) -> bool {
+    pub fn note_read(&mut self, key: SnapshotKey, is_first_page: bool, now: Instant) -> bool {
         let Some(lease) = self.leases.get_mut(&key) else { return false };
         if lease.is_local {
             lease.renewed = now;
         }
-        now - lease.renewed > lease.period / 2
+        let next = FIRST_RENEWAL.max((lease.renewed - lease.taken) * RENEWAL_GROWTH);
+        now - lease.renewed > lease.period / 2 || (!is_first_page && now - lease.taken > next)
     }
 
     /// Drops the snapshots that are over a bound, and frees some of their rows.
@@ -110,11 +114,11 @@ impl SnapshotLeases {
         });
     }
 
-    /// Those in use come first, and then those that expire last. But the tables take turns, and so do
+    /// Those longest in use come first, and then those that expire last. But the tables take turns, and so do
     /// each table's two kinds of snapshot, so that a flood of readers displaces only its own kind.
     fn most_wanted_first(&self, now: Instant) -> Vec<SnapshotKey> {
         let mut leases = Vec::from_iter(&self.leases);
-        leases.sort_by_key(|(_, lease)| Reverse((lease.is_in_use(now), lease.expires())));
+        leases.sort_by_key(|(_, lease)| Reverse((lease.time_in_use(now), lease.expires())));
         let mut turns = BTreeMap::<_, usize>::new();
         let ranked = leases.into_iter().map(|(&key @ (_, table), lease)| {
             (*turns.entry((table, lease.is_local)).and_modify(|it| *it += 1).or_default(), key)

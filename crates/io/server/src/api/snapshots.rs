@@ -7,6 +7,7 @@
 //!   So a snapshot has every batch that was acknowledged before its scan began.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +15,15 @@ use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use kore_client::Client;
+use kore_control::ClusterMap;
 use kore_model::{
-    Invalid, Name, NotAttempted, PartitionId, Request, Response, Scan, ScanView, SnapshotAnswer,
-    SnapshotId, SnapshotRequest, SnapshotStep, limits,
+    Invalid, Name, NodeId, NotAttempted, PartitionId, Request, Response, Scan, ScanView,
+    SnapshotAnswer, SnapshotId, SnapshotRequest, SnapshotStep, limits,
 };
 use kore_node::{CutProgress, SnapshotCut};
 use kore_wire::CallOptions;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -35,6 +38,8 @@ const READERS_MAX: usize = 32;
 const CUT_GAP_MIN: Duration = Duration::from_millis(10);
 /// How long a follower may take over a page before the next is asked too.
 const NEXT_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
+/// How long a silent follower's host may take to refuse a connection.
+const DIAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// This node's cuts and renewals.
 pub(super) struct SnapshotService {
@@ -79,7 +84,7 @@ impl Api {
                 let why = "a scan that takes a snapshot of all partitions starts at partition 0";
                 return Err(Invalid::Malformed(why.into()).into());
             }
-            let find = |map: &Arc<kore_control::ClusterMap>| map.catalog.table(&table);
+            let find = |map: &Arc<ClusterMap>| map.catalog.table(&table);
             self.forwarder.look_up(options.timeout / 2, options.direct, find).await?;
             match self.node.term_led(scan.partition) {
                 Ok(_) => {
@@ -95,7 +100,7 @@ impl Api {
             (options.timeout, options.direct) = (deadline - Instant::now(), false);
         }
         // A node that has yet to hear of the table would not know that it is ordered.
-        let find = |map: &Arc<kore_control::ClusterMap>| {
+        let find = |map: &Arc<ClusterMap>| {
             map.catalog.table(&table).map(|_| scan.is_merged(&map.catalog).then(|| map.layout()))
         };
         if let Some(layout) =
@@ -103,11 +108,12 @@ impl Api {
         {
             return self.merged_page(principal, scan, layout, deadline).await;
         }
-        let mut request = Request::Scan(scan.into());
+        let (leads, partition) = (|it| self.node.term_led(it).is_ok(), scan.partition);
+        let (has_led, mut request) = (leads(partition), Request::Scan(scan.into()));
         let response = self.respond(principal, &mut request, options, &mut None, cost).await?;
         if response == Response::NotAttempted(Invalid::SnapshotExpired.into())
             && let Request::Scan(scan) = &request
-            && self.node.term_led(scan.partition).is_ok()
+            && (has_led || leads(partition))
         {
             return Ok(self.page_from_follower(scan, deadline).await.unwrap_or(response));
         }
@@ -127,28 +133,51 @@ impl Api {
         let followers = Vec::from_iter(holders.filter(|&it| it != self.node.id));
         // The caller must hear that the snapshot is gone before its own deadline.
         let timeout = (deadline - Instant::now()) / 2;
-        let ask = |follower| client.scan_at(follower, scan.clone(), timeout);
+        let ask = async |follower| {
+            let answer = client.scan_at(follower, scan.clone(), timeout).await;
+            if answer.is_none() && self.has_lost_snapshots(&map, follower, scan).await {
+                return None;
+            }
+            answer.or(Some(Response::NotAttempted(NotAttempted::Unavailable {
+                partition: Some(scan.partition),
+            })))
+        };
         first_page(Vec::from_iter(followers.into_iter().map(ask))).await
+    }
+
+    /// Whether a node that gives no answer cannot have the scan's snapshot: its process has ended, or it
+    /// has been silent for longer than a lease lasts.
+    async fn has_lost_snapshots(&self, map: &ClusterMap, node: NodeId, scan: &Scan) -> bool {
+        let (view, lease) = (&self.node.view, scan.lease.max(limits::SNAPSHOT_LEASE));
+        let silent_since = map.members.get(&node).and_then(|it| it.silent_since);
+        if silent_since.is_some_and(|since| since + lease * 3 / 2 < view.now()) {
+            return true;
+        }
+        let Some(address) = view.addresses.of(map, node) else { return true };
+        let dialled = tokio::time::timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await;
+        matches!(dialled, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
 }
 
 /// Makes these calls in turn, until one gives a page. A page on which a sum starts again is the last
-/// resort, or a sum whose follower is slow now and then would never end.
+/// resort, or a sum whose follower is slow now and then would never end. Returns `None` only if every
+/// follower lacks the snapshot.
 async fn first_page(calls: Vec<impl Future<Output = Option<Response>>>) -> Option<Response> {
     let (mut calls, mut asked) = (calls.into_iter(), FuturesUnordered::new());
-    let (mut refusal, mut restart) = (None, None);
+    let (mut refusal, mut restart, mut silence) = (None, None, None);
     loop {
         asked.extend(calls.next());
         let Ok(answer) = tokio::time::timeout(NEXT_FOLLOWER_DELAY, asked.next()).await else {
             continue;
         };
-        let Some(answer) = answer else { return refusal.or(restart) };
+        let Some(answer) = answer else { return refusal.or(restart).or(silence) };
         match &answer {
             Some(Response::Scanned(page)) if page.is_restarted => restart = answer,
             Some(Response::Scanned(_)) => return answer,
             Some(Response::NotAttempted(
                 NotAttempted::Busy { .. } | NotAttempted::NearLimit { .. },
             )) => refusal = answer,
+            Some(Response::NotAttempted(NotAttempted::Unavailable { .. })) => silence = answer,
             _ => {}
         }
     }

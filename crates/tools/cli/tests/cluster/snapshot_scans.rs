@@ -225,3 +225,46 @@ async fn a_garbled_cursor_is_refused_and_skips_no_rows() {
         assert_eq!(answer.json(400)["reason"], "invalid", "{garbled}");
     }
 }
+
+#[tokio::test]
+async fn a_scan_that_is_being_read_outlasts_later_ones_that_are_abandoned() {
+    let kore = Kore::start(1).await;
+    let scan = Scan::new(TABLE).with_lease(limits::SNAPSHOT_LEASE_MAX);
+    let (row, mut abandoned) = (kore.key_on(0, "large"), Vec::new());
+    let reading = kore.client.snapshot(scan.clone()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    for round in 0..40 {
+        assert_eq!(read(&kore, reading.clone()).await, Ok(vec![]), "in round {round}");
+        kore.client.commit(Batch::new().put(row.clone(), vec![round; 900_000])).await.unwrap();
+        abandoned.push(kore.client.snapshot(scan.clone()).await.unwrap());
+    }
+    let first_page = async || kore.client.scan_partition(abandoned[0].clone()).await;
+    until("one is dropped", async || first_page().await == Err(Invalid::SnapshotExpired.into()))
+        .await;
+    assert_eq!(read(&kore, reading).await, Ok(vec![]));
+}
+
+#[tokio::test]
+async fn a_snapshot_is_not_called_expired_until_its_last_holder_is_known_to_be_gone() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    kore.client.commit(generation(0)).await.unwrap();
+    let scan = kore.client.snapshot(Scan::new(TABLE).with_lease(limits::SNAPSHOT_LEASE_MAX)).await;
+    let scan = scan.unwrap();
+    for node in 0..2 {
+        kore.nodes.stop(node);
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+    }
+    assert_eq!(read(&kore, scan.clone()).await.unwrap().len(), ROWS);
+
+    kore.nodes.freeze(2);
+    kore.client.commit(generation(1)).await.unwrap();
+    let page = kore.client.with_timeout(Duration::from_secs(6)).scan_partition(scan.clone()).await;
+    assert_ne!(page, Err(Invalid::SnapshotExpired.into()));
+    kore.nodes.thaw(2);
+    assert_eq!(read(&kore, scan.clone()).await.unwrap().len(), ROWS);
+
+    kore.nodes.kill(2);
+    assert_eq!(read(&kore, scan).await, Err(Invalid::SnapshotExpired.into()));
+}
