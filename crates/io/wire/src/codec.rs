@@ -35,6 +35,8 @@ const BATCH: RepeatedFields =
     RepeatedFields(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND), (7, OFFSET_COMMIT)]);
 const GROUP_REQUEST: RepeatedFields =
     RepeatedFields(&[(3, SMALL), (5, ONE_LIST), (6, ONE_LIST), (9, RepeatedFields(&[(3, NONE)]))]);
+const CALL: RepeatedFields =
+    RepeatedFields(&[(3, BATCH), (10, SMALL), (30, GROUP_REQUEST), (31, SMALL)]);
 /// A message that is never large if it is valid. Each of its bytes counts as an element, so none of
 /// its lists can be overlooked, packed or not. No field has the number zero.
 const SMALL: RepeatedFields = RepeatedFields(&[(0, NONE)]);
@@ -68,7 +70,8 @@ pub fn decode_pipeline_request(bytes: Bytes) -> Result<PipelineRequest, Status> 
 impl RepeatedFields {
     fn of<M: 'static>() -> Self {
         let requests = [
-            (TypeId::of::<pb::Call>(), Self(&[(3, BATCH), (30, GROUP_REQUEST), (31, SMALL)])),
+            (TypeId::of::<pb::Call>(), CALL),
+            (TypeId::of::<pb::ScanRequest>(), SMALL),
             (TypeId::of::<pb::BatchRequest>(), Self(&[(1, BATCH)])),
             (TypeId::of::<pb::GroupRequest>(), GROUP_REQUEST),
             (TypeId::of::<pb::TailRequest>(), Self(&[(3, NONE)])),
@@ -201,6 +204,16 @@ mod tests {
         let heartbeat = pb::GroupHeartbeat { partitions, ..Default::default() };
         let request = Some(pb::group_request::Request::Heartbeat(heartbeat));
         assert!(!passes(pb::GroupRequest { request, ..Default::default() }));
+    }
+
+    #[test]
+    fn the_lists_of_a_scan_are_counted() {
+        let filter = vec![Default::default(); ELEMENTS_MAX + 1];
+        let query = Some(pb::Query { filter, ..Default::default() }.into());
+        let scan = pb::Scan { query, ..Default::default() };
+        assert!(!passes(pb::ScanRequest { scan: Some(scan.clone()), options: None }));
+        let request = Some(pb::call::Request::Scan(scan));
+        assert!(!passes(pb::Call { request, ..Default::default() }));
     }
 
     #[test]
