@@ -100,7 +100,9 @@ impl PageMerge {
         let (mut count, mut bytes) = (0, 0);
         self.rows.retain(|(_, row)| {
             let fits = count < self.scan.rows_max() && bytes < limits::SCAN_BYTES;
-            (count, bytes) = (count + 1, bytes + row.key.len() + value_bytes(row, &self.scan));
+            // A look-up's row has its indexed values as its key, and its real key as its routing key.
+            let key_bytes = row.key.len() + row.routing_key.as_ref().map_or(0, |it| it.len());
+            (count, bytes) = (count + 1, bytes + key_bytes + value_bytes(row, &self.scan));
             self.page.is_done &= fits;
             fits
         });

@@ -141,3 +141,17 @@ async fn a_bad_query_is_refused_with_its_fault() {
         assert_eq!(answer.json(400)["reason"], "invalid", "{path}");
     }
 }
+
+#[tokio::test]
+async fn a_page_of_a_look_up_counts_its_keys_towards_its_size() {
+    let kore = Kore::start_with_http(1).await;
+    kore.run("index create orders by-site --on /site").text();
+    let keys = (0..500).map(|number| key(format!("{number:02000}")));
+    kore.client
+        .commit(keys.fold(Batch::new(), |it, key| it.put(key, r#"{"site":1}"#)))
+        .await
+        .unwrap();
+    let page = kore.http(0).get("/v1/tables/orders/rows?index=by-site&limit=500&timeout=55s").await;
+    let rows = page.json(200)["rows"].as_array().unwrap().len();
+    assert!((1..=1 + kore_model::limits::SCAN_BYTES / 2000).contains(&rows), "{rows}");
+}
