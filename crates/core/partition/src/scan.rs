@@ -122,6 +122,11 @@ impl RaftGroupState {
         steps + build(Sorting::ByRoutingKey, Self::SCAN_STEPS_MAX.saturating_sub(steps))
     }
 
+    /// Whether the scan's page would add no key to the table's ordered index.
+    pub fn is_sorted_for(&self, table: TableId, scan: &Scan) -> bool {
+        self.tables.get(&table).is_none_or(|it| it.is_sorted(Sorting::of(scan), &scan.prefix))
+    }
+
     /// About how much memory the table's ordered index takes.
     pub fn scan_index_bytes(&self, table: TableId) -> usize {
         self.tables.get(&table).map_or(0, Table::order_bytes)

@@ -168,7 +168,10 @@ impl Scanner {
             let needs_index =
                 !scan.counts_whole_table() && added_up.is_none() && scan.query.index.is_none();
             let is_evicted = matches!(self.indexes.get(table), Some(IndexUse::Evicted(_)));
-            if needs_index && (is_evicted || cx.is_short_of(cx.id(), Resource::Memory)) {
+            let lacks_memory = cx.is_short_of(cx.id(), Resource::Memory)
+                && has_large_index(*table, state, cx)
+                && !(is_ordered && state.is_sorted_for(*table, scan));
+            if needs_index && (is_evicted || lacks_memory) {
                 let refusal = NotAttempted::NearLimit { node: cx.id(), resource: Resource::Memory };
                 cx.refuse(*caller, refusal);
                 return false;
@@ -334,13 +337,16 @@ fn is_export(scan: &Scan, table: TableId, is_ordered: bool) -> bool {
     !(is_narrow || is_ordered || table.is_internal() || scan.counts_whole_table())
 }
 
-/// Whether the table's index gives way to writers. Kore's own tables keep theirs, because
-/// transactions that time out are found by scans.
+/// Whether the table's index gives way to writers.
 fn may_evict(table: TableId, state: &RaftGroupState, cx: &Context) -> bool {
+    has_large_index(table, state, cx) && !cx.state.map.catalog.ordered_tables.contains(&table)
+}
+
+/// Whether the table's index may grow only while the node has memory. Kore's own tables are exempt, because
+/// transactions that time out are found by scans.
+fn has_large_index(table: TableId, state: &RaftGroupState, cx: &Context) -> bool {
     let small = SMALL_INDEXES_BYTES / cx.state.map.layout().group_count() as usize;
-    state.scan_index_bytes(table) > small
-        && !table.is_internal()
-        && !cx.state.map.catalog.ordered_tables.contains(&table)
+    state.scan_index_bytes(table) > small && !table.is_internal()
 }
 
 /// Whether the times in the Raft group's rows may be far from the true ones. Our node may know

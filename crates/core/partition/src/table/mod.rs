@@ -181,6 +181,11 @@ impl Table {
         self.order.as_ref()?.keys_in(range)
     }
 
+    /// Whether [`Self::build_order`] has nothing left to do.
+    pub fn is_sorted(&self, sorting: Sorting, prefix: &[u8]) -> bool {
+        self.order.as_ref().is_some_and(|order| order.covers(sorting, prefix))
+    }
+
     /// About how much memory the ordered index takes.
     pub fn order_bytes(&self) -> usize {
         self.order.as_ref().map_or(0, |order| order.bytes())

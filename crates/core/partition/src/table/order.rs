@@ -101,6 +101,12 @@ impl KeyOrder {
         self.indexes.iter().map(|it| it.key_bytes + it.keys.len() * KEY_OVERHEAD_BYTES).sum()
     }
 
+    /// Whether an index has every key with the prefix.
+    pub fn covers(&self, sorting: Sorting, prefix: &[u8]) -> bool {
+        let mut whole = self.indexes.iter().filter(|it| it.pages_left == 0);
+        whole.any(|it| it.sorting == sorting && prefix.starts_with(&it.prefix))
+    }
+
     /// Notes a row that has been written or moved. The indexes share one copy of its key.
     pub fn insert(&mut self, stored: &[u8]) {
         self.for_each_index(stored, Index::insert);

@@ -60,6 +60,24 @@ async fn deleting_keys_gives_memory_back() {
 }
 
 #[tokio::test]
+async fn a_full_node_lists_a_small_table_and_an_ordered_one() {
+    let kore = start("--memory-limit=400MiB").await;
+    let row = |n| format!("{{\"key\":\"{n}\",\"value\":1}}\n");
+    let tables = [("small", "", 3), ("sorted", "--ordered", 40_000)];
+    for (table, flag, rows) in tables {
+        kore.run(&format!("table create {table} {flag}")).text();
+        let rows = String::from_iter((0..rows).map(row));
+        kore.feed(&format!("table import {table} -"), rows.as_bytes()).text();
+    }
+    let keys = |number| (0..KEYS_PER_BATCH).map(move |n| key(format!("{number}/{n}")));
+    let puts = |number| keys(number).fold(Batch::new(), |batch, key| batch.put(key, &VALUE[..]));
+    fill(&kore, Resource::Memory, puts).await;
+    for (table, _, rows) in tables {
+        assert_eq!(kore.run(&format!("table export {table}")).text().lines().count(), rows);
+    }
+}
+
+#[tokio::test]
 async fn deleting_two_keys_in_five_gives_disk_back() {
     let kore = start("--disk-limit=128MiB").await;
     let keys = |number| (0..KEYS_PER_BATCH).map(move |n| key(format!("{number}/{n}")));
