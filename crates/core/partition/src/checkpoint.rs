@@ -245,7 +245,7 @@ impl RaftGroupState {
 
     /// The number of changes that must be written before the checkpoint can end.
     pub fn dirty_count(&self) -> usize {
-        self.tables.values().map(Table::dirty_count).sum::<usize>() + self.request_ids.dirty_count()
+        self.tables.totals().dirty + self.request_ids.dirty_count()
     }
 
     /// Writes the next slice, of about `budget` bytes. Call it only between entries.
@@ -267,7 +267,7 @@ impl RaftGroupState {
             slice.push(&Item::Segment(id));
         }
         let is_last =
-            self.tables.iter_mut().all(|(&id, table)| {
+            self.tables.select_mut(.., |it| it.dirty_count() > 0).all(|(&id, table)| {
                 table.save(head, |change| slice.push(&Item::of_table(id, change)) < budget)
             }) && self.request_ids.save(head, |it| slice.push(&Item::RequestId(it)) < budget);
         self.segments.add_bytes(slice.sizes());
@@ -278,7 +278,7 @@ impl RaftGroupState {
     /// Raft group's own checkpoints go on as if this had not been called.
     pub fn unsaved_blocks(&self) -> Vec<Vec<u8>> {
         let mut slice = CheckpointSlice::default();
-        for (&id, table) in &self.tables {
+        for (&id, table) in self.tables.iter() {
             table.unsaved().for_each(|change| _ = slice.push(&Item::of_table(id, change)));
         }
         self.request_ids.unsaved().for_each(|change| _ = slice.push(&Item::RequestId(change)));
@@ -481,7 +481,7 @@ impl CheckpointLoader {
 
     fn load_end(&mut self, end: CheckpointEnd) {
         let state = &mut self.state;
-        let mut tables = take(&mut state.tables);
+        let mut tables = take(&mut state.tables).into_map();
         let rows = |id| (id, tables.remove(&id).unwrap_or_else(|| Table::new(state.layout)));
         state.tables = end.tables.into_iter().map(rows).collect();
         state.former_history = take(&mut self.former_history);

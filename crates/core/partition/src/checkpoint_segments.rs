@@ -17,7 +17,6 @@ use std::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Item;
-use crate::table::Table;
 use crate::{CheckpointSlice, RaftGroupState};
 
 /// The most segments that a group may have.
@@ -118,7 +117,7 @@ impl RaftGroupState {
 
     /// The memory taken by the deletions that the next promotion will write.
     pub fn unpromoted_deletion_bytes(&self) -> usize {
-        self.tables.values().map(Table::unpromoted_deletion_bytes).sum::<usize>()
+        self.tables.totals().unpromoted_deletion_bytes
             + self.request_ids.unpromoted_deletion_bytes()
     }
 

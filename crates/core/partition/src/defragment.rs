@@ -120,7 +120,7 @@ impl RaftGroupState {
         step: &mut DefragmentStep,
     ) -> Option<DefragmentCursor> {
         let (first, page) = from.unwrap_or((TableId(0), 0));
-        self.tables.range_mut(first..).find_map(|(&id, table)| {
+        self.tables.select_mut(first.., |_| true).find_map(|(&id, table)| {
             Some((id, table.defragment(if id == first { page } else { 0 }, step)?))
         })
     }

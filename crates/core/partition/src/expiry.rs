@@ -39,7 +39,8 @@ impl RaftGroupState {
 
     /// The tables with rows that a sweep would delete.
     fn tables_due(&self, now: Timestamp) -> impl Iterator<Item = TableId> {
-        self.tables.iter().filter(|_| !self.is_fenced()).filter_map(move |(&table, rows)| {
+        let due = self.tables.with_expiry_by(now).filter(|_| !self.is_fenced());
+        due.filter_map(move |(table, rows)| {
             let may_go =
                 |bytes: &[u8], expires| !is_held(KeyRef { table, bytes }, expires, &self.intents);
             rows.can_expire(now, delays_of(table, &self.delays), may_go).then_some(table)
@@ -67,7 +68,7 @@ impl RaftGroupState {
     pub(crate) fn expire_unlocked(&mut self) {
         let (now, mut limit) = (self.time_bounds.earliest, EXPIRED_MAX);
         self.request_ids.expire(now, limit);
-        for (&table, rows) in &mut self.tables {
+        for (&table, rows) in self.tables.iter_mut() {
             let is_free = |bytes: &[u8], _| self.intents.is_free(KeyRef { table, bytes });
             let observe = self.changes.observer_of_expiries(table);
             limit -= rows.expire(now, &self.delays, limit, is_free, observe);

@@ -20,7 +20,7 @@ use crate::output::{Outputs, Spares};
 use crate::record_ring::Records;
 use crate::request_ids::{RequestIds, pack};
 use crate::snapshots::Snapshots;
-use crate::table::{DroppedOrders, RowRef, Table};
+use crate::table::{DroppedOrders, RowRef, Table, Tables};
 use crate::tears::TearDetector;
 use crate::tier::is_about_events;
 use crate::time::Timeline;
@@ -45,7 +45,7 @@ pub struct RaftGroupState {
     pub(crate) delays: DeletionDelays,
     /// The last position given out, to an intent or as a row's version.
     pub(crate) position: ApplyPosition,
-    pub(crate) tables: BTreeMap<TableId, Table>,
+    pub(crate) tables: Tables,
     pub(crate) next_offsets: EndOffsets,
     pub(crate) event_aging: EventAging,
     pub(crate) dropped: BTreeSet<Collection>,
@@ -103,7 +103,7 @@ impl RaftGroupState {
             starts: None,
             delays: DeletionDelays::default(),
             position: ApplyPosition::default(),
-            tables: BTreeMap::new(),
+            tables: Tables::default(),
             next_offsets: BTreeMap::new(),
             event_aging: EventAging::default(),
             dropped: BTreeSet::new(),
@@ -301,7 +301,7 @@ impl RaftGroupState {
         if let Some(size) = self.unloaded {
             return size.bytes;
         }
-        self.tables.values().map(Table::bytes).sum::<usize>() + self.request_ids.bytes()
+        self.tables.totals().bytes + self.request_ids.bytes()
     }
 
     /// The part of [`Self::bytes`] that is request IDs and their outcomes.
@@ -314,8 +314,13 @@ impl RaftGroupState {
         if let Some(size) = self.unloaded {
             return size.memory_bytes;
         }
-        let items = self.tables.values().map(Table::len).sum::<usize>() + self.request_ids.len();
+        let items = self.tables.totals().rows + self.request_ids.len();
         kore_model::limits::memory_bytes(self.bytes() as u64, items as u64) as usize
+    }
+
+    /// Call it at each tick, so that the sizes take no time however many tables have ever been written.
+    pub fn count_tables(&mut self) {
+        self.tables.count();
     }
 
     /// The size of each table's rows.
@@ -358,7 +363,7 @@ impl RaftGroupState {
     /// The table's rows. It is created if the group has never had any.
     #[inline(always)]
     pub(crate) fn table_mut(&mut self, table: TableId) -> &mut Table {
-        self.tables.entry(table).or_insert_with(|| Table::new(self.layout))
+        self.tables.get_or_create(table, self.layout)
     }
 
     pub fn next_offset(&self, log: EventLogId) -> Offset {

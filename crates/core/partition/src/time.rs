@@ -213,7 +213,7 @@ impl RaftGroupState {
             leap.apply(&mut basis, self.starts.get_or_insert(Starts::new(version)), version);
         self.set_basis(basis, leap.time, moves.set_ms);
         if (moves.set_ms, moves.irreplaceable_ms) != (0, 0) {
-            for (&table, rows) in &mut self.tables {
+            for (&table, rows) in self.tables.iter_mut() {
                 rows.move_expiries(|version| match table {
                     _ if is_of_producers(table) => moves.irreplaceable_ms,
                     _ => moves.of_row(version),

@@ -26,7 +26,8 @@ impl RaftGroupState {
         self.assert_is_loaded();
         self.unloaded = Some(LoadedSize { bytes: self.bytes(), memory_bytes: self.memory_bytes() });
         self.snapshots.clear();
-        self.tables.retain(|&id, _| is_about_events(id));
+        let all = take(&mut self.tables).into_map();
+        self.tables = all.into_iter().filter(|&(id, _)| is_about_events(id)).collect();
         self.request_ids = RequestIds::new(self.request_ids.window());
     }
 

@@ -43,6 +43,7 @@ impl Shard {
         if !self.maintenance.timer.is_due(cx.now.instant, RAFT_TICK) {
             return;
         }
+        self.replicas.iter_mut().for_each(|replica| replica.applier.state.count_tables());
         let budget = cx.state.config.log_cache_bytes;
         let bytes: usize = self.replicas.iter().map(|replica| replica.raft.bytes_in_memory()).sum();
         self.maintenance.cache_share =

@@ -38,6 +38,8 @@ use crate::snapshot_cut::{PAUSE_MAX, rest_after};
 const PAGE_STEPS: usize = 16;
 /// What freeing part of an index counts for. Freeing a key is much cheaper than indexing it.
 const RELEASE_STEPS: usize = RaftGroupState::SCAN_STEPS_MAX / 8;
+/// There may be thousands, so they take turns. One that is being sorted keeps its turn.
+const ORDERED_TABLES_PER_TICK: usize = 16;
 /// A table's ordered index is freed once it has not been scanned for this long.
 const INDEX_LIFETIME: Duration = Duration::from_secs(10);
 /// What one table's indexes may take on a node that has no memory to spare. Each group has its share.
@@ -78,6 +80,8 @@ pub(super) struct PendingScan {
 pub(super) struct Scanner {
     /// The tables that may have an ordered index.
     indexes: BTreeMap<TableId, IndexUse>,
+    /// The ordered table with which the next tick begins.
+    next_ordered: TableId,
     secondary_indexes: IndexKeeper,
     pub leases: SnapshotLeases,
     drain: Option<Drain>,
@@ -303,9 +307,16 @@ impl Scanner {
         let ordered = &cx.state.map.catalog.ordered_tables;
         // The indexes can take more than the rows, for which alone a node makes room.
         let has_memory = !cx.is_short_of(cx.id(), Resource::Memory);
-        for &table in ordered {
-            if has_memory && cx.state.scan_budget.has_room(now) {
-                cx.state.scan_budget.spend(state.keep_order(table));
+        let in_turn = ordered.range(self.next_ordered..).chain(ordered.range(..self.next_ordered));
+        for &table in in_turn.take(ORDERED_TABLES_PER_TICK) {
+            self.next_ordered = table;
+            if !has_memory || !cx.state.scan_budget.has_room(now) {
+                break;
+            }
+            let steps = state.keep_order(table);
+            cx.state.scan_budget.spend(steps);
+            if steps >= RaftGroupState::SCAN_STEPS_MAX {
+                break;
             }
         }
         if cx.state.scan_budget.has_room(now) && state.release_dropped_indexes() {

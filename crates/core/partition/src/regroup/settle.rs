@@ -35,7 +35,9 @@ impl RaftGroupState {
                 }
             }
         }
-        kept.tables.extend(self.tables.remove_entry(&TransactionTable::Staged.id()));
+        let staged = TransactionTable::Staged.id();
+        let staged = self.tables.remove(&staged).map(|rows| (staged, rows));
+        kept.tables = kept.tables.into_map().into_iter().chain(staged).collect();
         (self.tables, self.request_ids) = (kept.tables, kept.request_ids);
         InFlight { state: self, entries: Vec::new() }
     }

@@ -30,6 +30,10 @@ impl Table {
             && self.get(key).and_then(|row| row.expires).is_some_and(|expires| expires <= now)
     }
 
+    pub fn first_expiry(&self) -> Option<Timestamp> {
+        self.expiries.oldest().map(|it| it.expiry().0)
+    }
+
     /// The expiries up to `now`, oldest first. This reads no row.
     pub fn expiries_through(&self, now: Timestamp) -> impl Iterator<Item = Expiry> {
         self.expiries.due(now).map(ExpiryEntry::expiry)

@@ -15,6 +15,7 @@ mod saved_places;
 mod size_classes;
 mod sizes;
 mod store;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -38,6 +39,7 @@ pub(crate) use self::row_run::RowRun;
 use self::saved_places::SavedPlace;
 pub(crate) use self::sizes::PartitionSizes;
 use self::store::{RowStore, SlotId};
+pub(crate) use self::tables::Tables;
 use self::tombstones::Tombstones;
 use crate::DefragmentStep;
 use crate::checkpoint_segments::SegmentId;
@@ -62,6 +64,8 @@ pub(crate) struct Table {
     indexes: Vec<SecondaryIndex>,
     /// Whether it has any of those three.
     is_watched: bool,
+    /// Whether it is in the last count of its [`Tables`].
+    is_counted: bool,
 }
 
 type IndexEntry = (KeyHash, SlotId);
@@ -110,6 +114,7 @@ impl Table {
             old_rows,
             indexes,
             is_watched,
+            is_counted: false,
         }
     }
 
