@@ -73,7 +73,8 @@ impl Selection {
 
 impl Reading {
     /// Asks for the ends first, so that it shows all that was acknowledged before it began, even
-    /// when the replica that serves it lags.
+    /// when the replica that serves it lags. It reads past them as far as compaction has looked, or a key
+    /// that is updated meanwhile could have no event.
     pub async fn fetch(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         let client = connection.open().await?;
         let (mut wanted, mut first_id) = (self.limit.unwrap_or(usize::MAX), None);
@@ -87,7 +88,7 @@ impl Reading {
         let mut begun = VecDeque::new();
         while wanted > 0 {
             begun.extend(ends.by_ref().take(PARTITIONS_AHEAD - begun.len()));
-            let Some((partition, end, mut fetch, mut next)) = begun.pop_front() else { break };
+            let Some((partition, mut end, mut fetch, mut next)) = begun.pop_front() else { break };
             while let Some(reading) = next.take_if(|_| wanted > 0) {
                 let (page, id) = reading.await.expect("a fetch does not panic")?;
                 // The stream may have been dropped and made again since another page.
@@ -100,6 +101,7 @@ impl Reading {
                     return Err(Failure::new(Kind::NotAttempted, lag).advise(CHECK_NODES));
                 }
                 (fetch.from.start, fetch.wait) = (Start::Offset(page.next), connection.timeout);
+                end = end.max(page.replaced_before());
                 next = read_ahead(&client, &fetch, end);
                 let mut failure = None;
                 let records = page.records().take(wanted);

@@ -1,15 +1,20 @@
 //! Appending, fetching and tailing.
 
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use kore_client::{ConsumerRecord, Fetch, ReadPosition, Start};
+use kore_control::StreamChange;
 use kore_model::{
-    Event, EventOffset, Header, Invalid, Offset, Retention, StreamPartition, Timestamp,
+    Batch, Compaction, Event, EventOffset, Header, Invalid, Offset, Retention, StreamPartition,
+    Timestamp,
 };
 
-use crate::support::{Kore, STREAM, TEST_TIMEOUT, soon, until};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, noise, soon, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
 
@@ -136,6 +141,39 @@ async fn dropping_a_stream_ends_its_tails_and_a_new_one_starts_from_zero() {
     assert_eq!(placed, Ok(EventOffset { partition: FIRST, offset: Offset(0) }));
     assert_eq!(kore.values(0).await, ["new"]);
     assert_eq!(soon(tail.next()).await.unwrap().err(), unknown.err());
+}
+
+#[tokio::test]
+async fn a_slow_fetch_of_a_compacted_stream_has_the_keys_that_are_updated_meanwhile() {
+    const KEYS: u64 = 8000;
+    let kore = Kore::start(1).await;
+    kore.client.create_stream("balances", Some(1), Retention::FOR_EVER).await.unwrap();
+    let append_all = async || {
+        for first in (0..KEYS).step_by(200) {
+            let events = (first..first + 200).map(|key| Event::new(key.to_string(), noise(1000)));
+            let batch = events.fold(Batch::new(), |batch, event| batch.append("balances", event));
+            kore.client.commit(batch).await.unwrap();
+        }
+    };
+    append_all().await;
+    let mut fetch = kore.command("stream fetch balances").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(fetch.stdout.take().unwrap()).lines().peekable();
+    lines.peek();
+
+    append_all().await;
+    let compaction = Some(Compaction { max_lag: Duration::from_millis(1), ..Default::default() });
+    let retention = Some(Retention { compaction, ..Retention::FOR_EVER });
+    let change = StreamChange { retention, ..StreamChange::default() };
+    kore.client.alter_stream("balances", change).await.unwrap();
+    until("the old events are gone", async || {
+        let last = Fetch::new("balances", FIRST, Start::Offset(Offset(KEYS - 1)));
+        let page = kore.client.fetch(last).await.unwrap();
+        page.records().all(|it| it.unwrap().offset.0 >= KEYS)
+    })
+    .await;
+    let keys = lines.map(|line| line.unwrap().split('\t').nth(3).unwrap().to_owned());
+    assert_eq!(BTreeSet::from_iter(keys).len() as u64, KEYS);
+    assert!(fetch.wait().unwrap().success());
 }
 
 #[tokio::test]
