@@ -18,7 +18,7 @@ use crate::outbox::{Outbox, is_small};
 use crate::shard::LeaderRoutes;
 use crate::state::{
     CatchUpBudget, DiskTrust, ExportBudget, Limits, LogFill, LogGauge, PeerHealth, ScanBudget,
-    returned_groups,
+    SweepBudget, returned_groups,
 };
 use crate::wal::{LOG_BYTES_PER_ROW_BYTE, REWRITE_AGE, REWRITE_SIZES, WalLocation, WorkerWal};
 use crate::{
@@ -72,6 +72,7 @@ pub(crate) struct WorkerState {
     pub scan_budget: ScanBudget,
     pub export_budget: ExportBudget,
     pub look_up_budget: ScanBudget,
+    pub sweep_budget: SweepBudget,
     pub read_budget: ReadBudget,
 }
 
@@ -121,6 +122,7 @@ impl WorkerState {
             scan_budget: ScanBudget::default(),
             export_budget: ExportBudget::default(),
             look_up_budget: ScanBudget::default(),
+            sweep_budget: SweepBudget::default(),
             read_budget: ReadBudget::new(0, []),
         }
     }

@@ -123,7 +123,7 @@ pub enum RaftGroupCommand {
     Drop(Collection),
     /// Change nothing, and mark the state that a backup will copy. It has an entry to itself.
     Cut(CutId),
-    /// Delete the rows and request IDs that have expired.
+    /// What leaders logged before [`Self::SweepWithin`]. It has the widest limits.
     Sweep,
     /// What leaders logged before [`Self::Leap`].
     Retime(Box<Retime>),
@@ -152,6 +152,8 @@ pub enum RaftGroupCommand {
         decision: Decision,
         committed: CommitTime,
     },
+    /// Delete the rows and request IDs that have expired, as far as the leader's limits allow.
+    SweepWithin(crate::SweepLimits),
 }
 
 /// What home tells a participant to do with its intent.

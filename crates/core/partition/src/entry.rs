@@ -408,7 +408,8 @@ impl RaftGroupState {
                 out.extend(result.map(|result| ApplyOutput::Decided { attempt, result }));
             }
             RaftGroupCommand::Expire => self.expire_unlocked(),
-            RaftGroupCommand::Sweep => self.sweep(out),
+            RaftGroupCommand::Sweep => self.sweep(crate::SweepLimits::WIDEST, out),
+            RaftGroupCommand::SweepWithin(limits) => self.sweep(limits, out),
             RaftGroupCommand::Retime(retime) => self.retime(*retime),
             RaftGroupCommand::Leap(leap) => {
                 self.leap(*leap, out);

@@ -11,6 +11,7 @@
 //! See `journal/busy-keys.md`.
 
 use kore_model::{TableId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::evaluate::EvalError;
 use crate::intent_ring::Intents;
@@ -19,12 +20,28 @@ use crate::output::Outputs;
 use crate::part::ChangeRef;
 use crate::staged::is_being_published;
 use crate::sub_batch::SubBatchRef;
+use crate::table::RowRef;
 use crate::time::{delays_of, has_ended, may_have_expired};
 use crate::{ApplyOutput, BatchPart, KeyRef, RaftGroupState, rare};
 
-/// The most rows, and the most request IDs, that one command expires: a few milliseconds of work.
-/// This affects the replicated state, so all replicas must use the same value.
+/// The most rows, and the most request IDs, that one command expires. This and the next affect the
+/// replicated state, so all replicas must use the same values.
 const EXPIRED_MAX: usize = 8192;
+/// What the event of an expiry counts for, besides its key and value.
+const EVENT_BYTES: usize = 256;
+
+/// Where a sweep stops. The leader chooses that, so that every replica stops at the same row. Each table
+/// that is due still loses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SweepLimits {
+    pub rows: usize,
+    /// The size of the rows whose expiry is published in a change stream.
+    pub published_bytes: usize,
+}
+
+impl SweepLimits {
+    pub const WIDEST: Self = Self { rows: EXPIRED_MAX, published_bytes: usize::MAX };
+}
 
 impl RaftGroupState {
     /// Whether [`crate::RaftGroupCommand::Sweep`] would do anything at `now`.
@@ -38,7 +55,7 @@ impl RaftGroupState {
     }
 
     /// The tables with rows that a sweep would delete.
-    fn tables_due(&self, now: Timestamp) -> impl Iterator<Item = TableId> {
+    pub fn tables_due(&self, now: Timestamp) -> impl Iterator<Item = TableId> {
         let due = self.tables.with_expiry_by(now).filter(|_| !self.is_fenced());
         due.filter_map(move |(table, rows)| {
             let may_go =
@@ -49,16 +66,18 @@ impl RaftGroupState {
 
     /// Deletes expired request IDs, and the expired rows that no batch holds. The tables share the
     /// limit, so that a backlog in one does not delay the timers of the others.
-    pub(crate) fn sweep(&mut self, out: &mut Outputs) {
+    pub(crate) fn sweep(&mut self, limits: SweepLimits, out: &mut Outputs) {
         let now = self.time_bounds.earliest;
         self.request_ids.expire(now, EXPIRED_MAX);
         let due: Vec<_> = self.tables_due(now).collect();
-        let share = EXPIRED_MAX.div_ceil(due.len().max(1));
+        let share_of = |limit: usize| limit.div_ceil(due.len().max(1)).max(1);
+        let (share, bytes) =
+            (share_of(limits.rows.min(EXPIRED_MAX)), share_of(limits.published_bytes));
         for table in due {
             let rows = self.tables.get_mut(&table).expect("it has rows that are due");
             let may_go =
                 |bytes: &[u8], expires| !is_held(KeyRef { table, bytes }, expires, &self.intents);
-            let observe = self.changes.observer_of_expiries(table);
+            let observe = self.changes.observer_of_expiries(table).map(|it| within(bytes, it));
             rows.expire(now, delays_of(table, &self.delays), share, may_go, observe);
         }
         out.extend(self.has_expired(now).then_some(ApplyOutput::SweepCutShort));
@@ -70,7 +89,7 @@ impl RaftGroupState {
         self.request_ids.expire(now, limit);
         for (&table, rows) in self.tables.iter_mut() {
             let is_free = |bytes: &[u8], _| self.intents.is_free(KeyRef { table, bytes });
-            let observe = self.changes.observer_of_expiries(table);
+            let observe = self.changes.observer_of_expiries(table).map(|it| within(usize::MAX, it));
             limit -= rows.expire(now, &self.delays, limit, is_free, observe);
         }
     }
@@ -104,6 +123,15 @@ impl RaftGroupState {
             rows.delete(key.bytes);
         }
         Ok(())
+    }
+}
+
+/// Has `publish` also say whether the rows so far leave any of `bytes`.
+fn within(mut bytes: usize, mut publish: impl FnMut(RowRef)) -> impl FnMut(RowRef) -> bool {
+    move |row| {
+        publish(row);
+        bytes = bytes.saturating_sub(EVENT_BYTES + row.key.len() + row.value.len());
+        bytes > 0
     }
 }
 
@@ -153,7 +181,6 @@ mod tests {
     use kore_model::{FenceChange, Layout, PromotionId, RaftGroupId, Term, Version};
 
     use super::*;
-    use crate::table::RowRef;
     use crate::{Attempt, Priority, SessionId, SubBatch, SubBatchHeader, Vote};
 
     const EXPIRES: Timestamp = Timestamp(1000);
@@ -185,7 +212,7 @@ mod tests {
             assert!(matches!(vote, Some(Vote::Yes { .. })));
 
             state.time_bounds.earliest = EXPIRES;
-            state.sweep(&mut Outputs::new());
+            state.sweep(SweepLimits::WIDEST, &mut Outputs::new());
             assert_eq!(state.stats().keys, rows_left);
         }
     }
@@ -195,7 +222,7 @@ mod tests {
         let (mut state, promotion) = (with_rows(&[1]), PromotionId(1));
         state.change_fence(Some(FenceChange::Raise(promotion)));
         state.time_bounds.earliest = EXPIRES;
-        state.sweep(&mut Outputs::new());
+        state.sweep(SweepLimits::WIDEST, &mut Outputs::new());
         let read = BatchPart::Read(KeyRef { table: TableId(0), bytes: &[0; 8] });
         let read = SubBatch::new(SubBatchHeader { id: None, read_limit: None }, &[(0, read)]);
         assert!(state.expire_for(&read.open()).is_err());
@@ -209,10 +236,25 @@ mod tests {
     fn a_backlog_in_one_table_delays_no_other_and_asks_for_the_next_sweep() {
         let (mut state, mut out) = (with_rows(&[EXPIRED_MAX as u64 + 1, 1]), Outputs::new());
         state.time_bounds.earliest = EXPIRES;
-        state.sweep(&mut out);
+        state.sweep(SweepLimits::WIDEST, &mut out);
         assert_eq!(state.tables[&TableId(1)].len(), 0);
         assert_eq!(out.pop(), Some(ApplyOutput::SweepCutShort));
-        state.sweep(&mut out);
+        state.sweep(SweepLimits::WIDEST, &mut out);
         assert_eq!((state.stats().keys, out.len()), (0, 0));
+    }
+
+    #[test]
+    fn a_sweep_publishes_no_more_than_its_leader_allows() {
+        let (mut state, table) = (with_rows(&[]), TableId(kore_model::changes::FIRST_ID));
+        for number in 0..100_u64 {
+            let (key, version) = (&number.to_be_bytes(), Version(number));
+            let row = RowRef { key, version, expires: Some(EXPIRES), value: &[0; 2000] };
+            state.table_mut(table).put(row);
+        }
+        state.time_bounds.earliest = EXPIRES;
+        for (rows, published_bytes, left) in [(50, 20_000, 91), (1, 20_000, 90), (0, 0, 89)] {
+            state.sweep(SweepLimits { rows, published_bytes }, &mut Outputs::new());
+            assert_eq!(state.stats().keys, left);
+        }
     }
 }

@@ -72,6 +72,7 @@ pub use command::{ApplyPosition, Attempt, Decision, Priority, RaftGroupCommand, 
 pub use defragment::{DefragmentCursor, DefragmentStep, Occupancy};
 pub use entry::{ApplyRole, EntryBuilder, check_entry, restore_point_in};
 pub use epoch::{EpochStart, epoch, first_term};
+pub use expiry::SweepLimits;
 pub use flat::{
     BatchCommand, DecideCommand, ForgetCommand, PackedAttempt, PrepareCommand, ResolveCommand,
     Voter,

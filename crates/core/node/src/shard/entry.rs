@@ -92,7 +92,10 @@ impl PendingEntries {
     pub fn push(&mut self, command: &RaftGroupCommand, round: u64, confirmed: u64, now: Instant) {
         let needs = EntryNeeds {
             dates_a_batch: false,
-            can_wait: matches!(command, RaftGroupCommand::Confirm(_) | RaftGroupCommand::Sweep),
+            can_wait: matches!(
+                command,
+                RaftGroupCommand::Confirm(_) | RaftGroupCommand::SweepWithin(_)
+            ),
         };
         command.append_to(self.open(needs, round, confirmed, now));
     }

@@ -11,6 +11,7 @@ use kore_commit::{BatchPlan, HeldReads, TxnContext, TxnLeader};
 use kore_control::GroupId;
 use kore_model::{
     FenceChange, Instant, Invalid, LogIndex, NodeId, NotAttempted, PartitionId, RaftGroupId, Term,
+    Timestamp,
 };
 use kore_partition::{
     ApplyOutput, EntryBuilder, IdLifetime, RaftGroupCommand, RaftGroupState, TimeBounds,
@@ -331,9 +332,9 @@ impl LeaderState {
         let hot = self.output.hot_detector.take_due(now, cx.state.config.hot_batches_per_second);
         cx.effects.extend(hot.into_iter().map(Effect::Hot));
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
-            let is_due =
-                self.output.time.now(cx).is_some_and(|now| state.has_expired(now.earliest));
-            let expire = (is_due && !cx.defers_to_standby()).then_some(RaftGroupCommand::Sweep);
+            let due = self.output.time.now(cx).map(|now| now.earliest);
+            let due = due.filter(|&now| state.has_expired(now) && !cx.defers_to_standby());
+            let expire = due.map(|now| sweep(state, now, cx));
             let commands = expire.into_iter().chain(self.numbering.reconcile(state, cx));
             commands.for_each(|command| self.output.propose(command, cx));
             if !self.numbering.conflicts(state, &cx.state.map) {
@@ -476,6 +477,13 @@ impl LeaderState {
     ) -> LeaderHost<'a, 'b> {
         LeaderHost { output: &mut self.output, reservation: self.numbering.settled, state, cx }
     }
+}
+
+fn sweep(state: &RaftGroupState, now: Timestamp, cx: &mut Context) -> RaftGroupCommand {
+    let all = &cx.state.map.catalog.indexes;
+    let indexes = state.tables_due(now).filter_map(|it| Some(all.get(&it)?.len())).max();
+    let (at, has_memory) = ((cx.now.instant, cx.state.wal.written()), cx.has_spare_memory());
+    RaftGroupCommand::SweepWithin(cx.state.sweep_budget.take(at, indexes.unwrap_or(0), has_memory))
 }
 
 /// A node with no site lease says that it does not lead, so that clients wait for the lease.

@@ -56,14 +56,14 @@ impl Table {
     }
 
     /// Deletes up to `limit` expired rows, oldest first, and returns how many. `may_expire` is asked about
-    /// each row's key and expiry, and `observe` is shown each row that goes.
+    /// each row's key and expiry, and `observe` is shown each row that goes, and says whether more may.
     pub fn expire(
         &mut self,
         now: Timestamp,
         delays: &DeletionDelays,
-        limit: usize,
+        mut limit: usize,
         may_expire: impl Fn(&[u8], Timestamp) -> bool,
-        mut observe: Option<impl FnMut(RowRef)>,
+        mut observe: Option<impl FnMut(RowRef) -> bool>,
     ) -> usize {
         let mut expiries = std::mem::take(&mut self.expiries);
         // The rows that have gone before any was passed over, and those that have gone since.
@@ -79,8 +79,8 @@ impl Table {
                     has_passed = true;
                     continue;
                 };
-                if let Some(observe) = &mut observe {
-                    observe(self.store.get(slot_id));
+                if observe.as_mut().is_some_and(|observe| !observe(self.store.get(slot_id))) {
+                    limit = oldest + later.len() + 1;
                 }
                 // Usually the checkpoint has this version of the row, and no row with an earlier
                 // expiry remains. The shared tombstone then covers it.

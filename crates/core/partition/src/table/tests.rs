@@ -11,7 +11,7 @@ use crate::CheckpointSlice;
 use crate::checkpoint::Item;
 use crate::codec::Reader;
 
-const UNSEEN: Option<fn(RowRef)> = None;
+const UNSEEN: Option<fn(RowRef) -> bool> = None;
 
 type Rows = BTreeMap<Vec<u8>, Row>;
 
@@ -220,7 +220,7 @@ proptest! {
                     table.put(RowRef { key: &key, version, expires, value: &vec![0; len.min(700)] });
                 },
                 Step::Delete => keys.for_each(|key| _ = table.delete(&key)),
-                Step::Expire { limit } => _ = table.expire(now, DeletionDelays::NONE, limit, |_, _| true, None::<fn(RowRef)>),
+                Step::Expire { limit } => _ = table.expire(now, DeletionDelays::NONE, limit, |_, _| true, UNSEEN),
                 Step::Save { .. } | Step::MarkAllDirty => {}
             }
             let dropped = Vec::from_iter(segments.drain(..segments.len().saturating_sub(n)).map(|it| it.0));
