@@ -316,7 +316,7 @@ paths:
         - { name: partition, in: path, required: true, schema: { type: integer, minimum: 0 } }
         - name: from
           in: query
-          description: An offset, `oldest`, `end`, or a time such as `2027-01-01T12:00:00Z`.
+          description: An offset, `oldest`, a time such as `2027-01-01T12:00:00Z`, or `end`, which is after every acknowledged batch's events and changes.
           schema: { type: string, default: oldest }
         - name: limit
           in: query

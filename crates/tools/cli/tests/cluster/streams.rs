@@ -182,3 +182,20 @@ async fn the_command_prints_the_receipt_of_an_event_with_a_very_long_key() {
     let key = "k".repeat(70_000);
     assert!(kore.run(&format!("stream append payments paid --key {key}")).text().contains(&key));
 }
+
+#[tokio::test]
+async fn the_end_over_http_covers_the_changes_of_every_acknowledged_batch() {
+    let kore = Kore::start_with_http(3).await;
+    kore.run("table create holds --changes fired").text();
+    let (map, row) = (kore.client.latest_map().await.unwrap(), kore_model::Key::new("holds", "1"));
+    kore.client.commit(Batch::new().put(row.clone(), "0")).await.unwrap();
+    let first = kore.run("stream fetch fired --json").json();
+    let path = format!("/v1/streams/fired/partitions/{}/events?from=end", first["partition"]);
+    for count in 2..60 {
+        // The batch has its home where its event is, so the change is published after the receipt.
+        let event = kore.event_on(count % map.settings.partitions, count);
+        kore.client.commit(Batch::new().append(STREAM, event).put(row.clone(), "1")).await.unwrap();
+        let page = kore.http(count as usize % 3).get(&path).await.json(200);
+        assert_eq!((&page["next_offset"], &page["end_offset"]), (&count.into(), &count.into()));
+    }
+}

@@ -29,6 +29,7 @@ use super::error::{HttpError, malformed};
 use super::{GatewayState, json_response, rfc3339};
 use crate::api::offset_bounds::HighestOffsets;
 use crate::fanout::Fanout;
+use crate::fanout::fetch::not_attempted;
 use crate::fanout::subscription::find_stream;
 use crate::fanout::tail::doubt_own_map;
 use crate::peer::forwarder::LOOK_UP_TIMEOUT;
@@ -147,6 +148,14 @@ pub async fn page(
     api.node.auth.authorize(&principal, Permission::stream(Right::Read, &stream))?;
     let find = |map: &Arc<ClusterMap>| find_stream(map, &stream, stream_id);
     let stream_id = api.forwarder.look_up(LOOK_UP_TIMEOUT, false, find).await?;
+    // A fetch's own end does not wait for the changes of batches that have been acknowledged.
+    let start = match start {
+        Start::End => {
+            let end = api.forwarder.client().end_offset(stream.clone(), partition).await;
+            Start::Offset(end.map_err(|error| not_attempted(error, None))?)
+        }
+        start => start,
+    };
     let fetch = Fetch { wait, stream_id: Some(stream_id), ..Fetch::new(stream, partition, start) };
     let page = api.fetch(&principal, fetch, permit).await?;
     let limit = limit.unwrap_or(EVENTS_DEFAULT).clamp(1, EVENTS_MAX);
