@@ -67,6 +67,10 @@ impl Settings {
         self.retentions.get(&id).copied()
     }
 
+    fn retention_if_ever_compacted(&self, id: StreamId) -> Option<Retention> {
+        self.retention(id).filter(|_| self.ever_compacted.contains(&id))
+    }
+
     fn limits(&self, id: StreamId) -> Option<StreamLimits> {
         let (share, was_ever_compacted) = (self.shares.get(id), self.ever_compacted.contains(&id));
         Some(StreamLimits { retention: self.retention(id)?, share, was_ever_compacted })
@@ -137,7 +141,8 @@ pub fn compact(node: &Node) {
         settings = settings.refresh(node);
         let mut passes = Vec::new();
         if !settings.ever_compacted.is_empty() {
-            for pass in node.events.plan_compaction(store_time(node), |id| settings.retention(id)) {
+            let retention = |id| settings.retention_if_ever_compacted(id);
+            for pass in node.events.plan_compaction(store_time(node), retention) {
                 report(pass.map(|pass| passes.push(pass)));
             }
         }
@@ -161,14 +166,13 @@ pub fn agree_on_purges(node: &Node) {
             let holders = map.placement(map.group_of(id)).into_iter().flat_map(|it| it.holders());
             holders.filter(|&it| it != node.id).collect()
         };
-        let compacted = &settings.ever_compacted;
         // Once compaction is off, no tombstone comes of age, but earlier purges still count.
         let off = Compaction { tombstone_age: limits::LIFETIME, ..Compaction::default() };
         let retention = |id| {
-            let retention = settings.retention(id).filter(|_| compacted.contains(&id))?;
+            let retention = settings.retention_if_ever_compacted(id)?;
             Some(Retention { compaction: retention.compaction.or(Some(off)), ..retention })
         };
-        if !compacted.is_empty() {
+        if !settings.ever_compacted.is_empty() {
             let questions = node.events.agree_on_purges(store_time(node), retention, peers);
             for (to, progress) in questions {
                 node.inbox(WorkerId::SYSTEM).post([Input::Compaction { to, progress }]);

@@ -12,6 +12,8 @@
 //!   and only as far as the other replicas have agreed ([`super::purge`]).
 //! - The log's last event stays even if it is a tombstone, as in Kafka, because a reader that loads the
 //!   topic waits for it. Its age counts only once a later event has come.
+//! - A pass goes as far as a peer has, whatever the settings now are, or the log could never be read
+//!   beside that peer's. It goes further only as the settings allow.
 //! - A pass holds no lock while it reads or writes. It gives up if a segment that it has planned on
 //!   is deleted, truncated or quarantined.
 //!
@@ -26,6 +28,7 @@ use kore_model::{Compaction, Offset, Retention, StreamId, Timestamp};
 use kore_records::{Compacted, Record, RecordBatch};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::file_name::SegmentSummary;
 use super::maintenance::SEGMENT_BYTES_MIN;
 use super::partition_log::PartitionLog;
 use super::purge::PurgeState;
@@ -47,7 +50,8 @@ const DIRTY_BYTES_DIVISOR: u64 = 16;
 pub struct CompactionPass {
     log: Arc<PartitionLog>,
     retention: Retention,
-    compaction: Compaction,
+    /// No event from here on replaces any other.
+    limit: Offset,
     /// When the pass was planned. It removes only what the settings allowed then, because they may
     /// since have changed without our hearing of it.
     planned: Timestamp,
@@ -117,57 +121,58 @@ impl PartitionLog {
         cutoff: Timestamp,
         now: Timestamp,
     ) -> Result<Option<CompactionPass>> {
-        let Some(compaction) = retention.compaction else { return Ok(None) };
-        // An event may wait once for its segment to be closed, and once more for a pass.
-        let is_overdue = |time: Timestamp| time + compaction.max_lag / 2 < now;
-        let worth_a_pass = {
-            let segment_list = self.segment_list.lock();
-            let compacted = segment_list.intact().filter(|it| it.summary.compacted.is_some());
-            let half_of_limit = retention.bytes.unwrap_or(u64::MAX).max(SEGMENT_BYTES_MIN) / 2;
-            let least =
-                half_of_limit.min(self.directory.config.segment_bytes / DIRTY_BYTES_DIVISOR);
-            compacted.map(|it| it.summary.bytes).sum::<u64>().max(least)
-        };
         let PurgeState { allowed_to: purge_to, wanted, .. } = *self.purge.lock();
         let purge_to = if gap_end.is_some() { Offset(0) } else { purge_to };
         let wanted = if wanted <= self.end() { wanted } else { Offset(0) };
-        let asked = self.requested_pass.lock().pending();
+        let (compaction, start) = (retention.compaction, gap_end.unwrap_or(self.start_offset()));
+        if compaction.is_none() && wanted <= start {
+            return Ok(None);
+        }
+        // An event may wait once for its segment to be closed, and once more for a pass.
+        let is_overdue = |time: Timestamp| compaction.is_some_and(|it| time + it.max_lag / 2 < now);
+        let worth_a_pass = compaction.map_or(u64::MAX, |_| self.bytes_worth_a_pass(retention));
+        let asked = compaction.and(self.requested_pass.lock().pending());
         self.roll(is_overdue, worth_a_pass, wanted.max(asked.unwrap_or_default()))?;
 
-        let start = gap_end.unwrap_or(self.start_offset());
-        let (mut next, mut segments) = (start, VecDeque::new());
+        let (mut next, mut limit, mut segments) = (start, start, VecDeque::new());
         let segment_list = self.segment_list.lock();
         for segment in segment_list.intact().filter(|it| it.summary.end > start) {
-            let is_old =
-                segment.summary.compacted.is_some() || segment.summary.last_commit_time < cutoff;
-            if segment.file_id.first > next || !segment.is_closed() || !is_old {
+            let is_old = compaction.is_some()
+                && (segment.clean_to() >= segment.summary.end
+                    || segment.summary.last_commit_time < cutoff);
+            if segment.file_id.first > next || !segment.is_closed() || !(is_old || next < wanted) {
                 break;
             }
             next = segment.summary.end;
+            limit = if is_old { next } else { next.min(wanted) };
             segments.push_back(segment.clone());
+            if limit < next {
+                break;
+            }
         }
         drop(segment_list);
         let Some(first) = segments.front().map(|it| it.file_id.first) else { return Ok(None) };
         let was_clean_to =
             segments.iter().map(|it| it.clean_to()).fold(next, Offset::min).max(first);
-        let dirty = || segments.iter().map(|it| it.summary).filter(|it| it.end > was_clean_to);
+        let summaries = || segments.iter().map(|it| it.summary).filter(|it| it.end <= limit);
+        let dirty = || summaries().filter(|it| it.end > was_clean_to);
         // Tombstones alone start a pass only at twice their age, so such passes are an age apart.
-        let can_purge = |it: &Arc<EventSegment>| {
-            let since = it.summary.compacted.and_then(|it| it.tombstones_since);
-            since.is_some_and(|since| since + compaction.tombstone_age.saturating_mul(2) < now)
-                && it.summary.end <= purge_to
+        let can_purge = |it: SegmentSummary| {
+            let since = it.compacted.and_then(|it| it.tombstones_since).zip(compaction);
+            since.is_some_and(|(since, by)| since + by.tombstone_age.saturating_mul(2) < now)
+                && it.end <= purge_to
         };
         let is_due = dirty().map(|it| it.bytes).sum::<u64>() >= worth_a_pass
             || dirty().next().is_some_and(|it| is_overdue(it.last_commit_time))
-            || (was_clean_to < wanted && wanted <= next)
-            || asked.is_some_and(|end| end <= next)
-            || segments.iter().any(can_purge);
+            || (was_clean_to < wanted && wanted <= limit)
+            || asked.is_some_and(|end| end <= limit)
+            || summaries().any(can_purge);
         // With a hole before its last purge, the log cannot be made clean that far.
         let reaches_purge = was_clean_to >= self.segment_list.lock().purged_to();
         Ok((is_due && reaches_purge).then(|| CompactionPass {
             log: self.clone(),
             retention,
-            compaction,
+            limit,
             planned: now,
             purge_to,
             end: self.end(),
@@ -177,6 +182,15 @@ impl PartitionLog {
             latest: HashMap::new(),
             stage: Stage::NotingKeys,
         }))
+    }
+
+    /// How many bytes of dirty events make a pass due.
+    fn bytes_worth_a_pass(&self, retention: Retention) -> u64 {
+        let segment_list = self.segment_list.lock();
+        let compacted = segment_list.intact().filter(|it| it.summary.compacted.is_some());
+        let half_of_limit = retention.bytes.unwrap_or(u64::MAX).max(SEGMENT_BYTES_MIN) / 2;
+        let least = half_of_limit.min(self.directory.config.segment_bytes / DIRTY_BYTES_DIVISOR);
+        compacted.map(|it| it.summary.bytes).sum::<u64>().max(least)
     }
 
     /// Closes the last segment, if its first event is overdue or before `wanted`, or it has at least
@@ -250,16 +264,14 @@ impl CompactionPass {
     }
 
     fn note_keys(&mut self) -> Result<Option<usize>> {
-        let end = self.segments.back().expect("a pass has segments").summary.end;
-        if self.clean_to == end || self.latest.len() >= KEYS_MAX {
+        if self.clean_to >= self.limit || self.latest.len() >= KEYS_MAX {
             return Ok(Some(0));
         }
         let Some(sets) = self.read(self.clean_to)? else { return Ok(None) };
         for (batch, records) in sets.iter().flat_map(decode) {
-            let keyed =
-                records?.into_iter().filter_map(|it| Some((hash(&it.event.key?), it.offset)));
-            self.latest.extend(keyed);
-            self.clean_to = batch.end();
+            let allowed = records?.into_iter().filter(|it| it.offset < self.limit);
+            self.latest.extend(allowed.filter_map(|it| Some((hash(&it.event.key?), it.offset))));
+            self.clean_to = batch.end().min(self.limit);
         }
         self.stage = Stage::NotingKeys;
         Ok(Some(sets.iter().map(|set| set.bytes.len()).sum()))
@@ -330,9 +342,9 @@ impl CompactionPass {
             .filter(|_| batch.end() <= self.was_clean_to);
         let may_go = |it: &Record| is_tombstone(it) && it.offset.0 + 1 < self.end.0;
         let mut is_purged = batch.compacted.is_some_and(|it| it.is_purged);
-        if may_purge
-            && since.is_some_and(|since| since + self.compaction.tombstone_age < self.planned)
-        {
+        let is_of_age =
+            |(since, by): (Timestamp, Compaction)| since + by.tombstone_age < self.planned;
+        if may_purge && since.zip(self.retention.compaction).is_some_and(is_of_age) {
             is_purged |= records.extract_if(.., |it| may_go(it)).count() > 0;
         }
         rewrite.is_gap_purged |= is_purged;

@@ -506,19 +506,26 @@ impl EventStore {
         now: StoreTime,
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> impl Iterator<Item = Result<CompactionPass>> {
-        let logs = self.compacted_logs(Chore::Compaction, &retention).into_iter();
-        logs.filter_map(move |log| {
+        let may_be_due = |id| {
+            retention(id).is_some_and(|it| it.compaction.is_some())
+                || self.directory.streams.is_compacted_by_peer(id)
+        };
+        self.due_logs(Chore::Compaction, may_be_due).into_iter().filter_map(move |log| {
             let retention = retention(log.id.stream)?;
-            let cutoff = self.cutoff(log.id.partition, retention.compaction?.min_lag, now);
+            let cutoff =
+                retention.compaction.map(|it| self.cutoff(log.id.partition, it.min_lag, now));
+            let cutoff = cutoff.unwrap_or_default();
             log.plan_compaction(retention, cutoff, now.date).transpose()
         })
     }
 
-    /// Makes a pass due for all that the stream now has, if it is compacted.
+    /// Notes that the stream is full. That makes a pass due for all that it now has, if it is compacted.
     pub fn compact_soon(&self, stream: StreamId) {
         for log in self.logs.of_stream(stream) {
             let end = log.end();
-            log.requested_pass.lock().wanted = end;
+            if std::mem::replace(&mut log.requested_pass.lock().wanted, end) != end {
+                log.flag.raise();
+            }
         }
         self.directory.streams.note_change(stream);
     }
@@ -642,14 +649,6 @@ impl EventStore {
 
     fn changed_logs(&self) -> Vec<Arc<PartitionLog>> {
         self.logs.changed(&self.directory.changed)
-    }
-
-    fn compacted_logs(
-        &self,
-        chore: Chore,
-        retention: impl Fn(StreamId) -> Option<Retention>,
-    ) -> Vec<Arc<PartitionLog>> {
-        self.due_logs(chore, |id| retention(id).is_some_and(|it| it.compaction.is_some()))
     }
 
     fn find(&self, stream: StreamId, partition: PartitionId) -> Option<Arc<PartitionLog>> {

@@ -139,6 +139,7 @@ impl PartitionLog {
         // A backfill counts its events as unsynced before it closes the hole, so look in this order.
         self.missing().is_empty()
             && self.unsynced_backfill.load(SeqCst) == 0
+            && self.unclean_count() == 0
             && *self.unsaved_skips.lock() == 0
             && saved == start
             && !self.awaits_shortening.load(SeqCst)
@@ -149,7 +150,8 @@ impl PartitionLog {
     pub fn missing_count(&self) -> u64 {
         let in_holes: u64 =
             self.unaccepted(self.missing()).iter().map(|it| it.end.0 - it.start.0).sum();
-        in_holes + self.unsynced_backfill.load(SeqCst) + *self.unsaved_skips.lock()
+        let unsaved = self.unsynced_backfill.load(SeqCst) + *self.unsaved_skips.lock();
+        in_holes + unsaved + self.unclean_count()
     }
 
     /// Runs a truncation, which voids the holes that were found before its end. A backfill that is
@@ -321,11 +323,11 @@ impl PartitionLog {
                 Ok((segment.batch_at(&*self.directory.disk, time, from)?, segment.summary.end))
             };
             let on_disk = self.read_segment(|it| it.first_at_time(time, from), search)?;
-            let Some((batch, end)) = on_disk else { break in_tail };
-            let first = batch.first.min(end).min(in_tail);
-            first_tried = first_tried.min(first);
-            if batch.count > 0 {
-                break first;
+            let Some(((batch, first_event), end)) = on_disk else { break in_tail };
+            first_tried = first_tried.min(batch.first).min(end);
+            // A cache or a peer may still have earlier events at the offsets that compaction has emptied.
+            if let Some(first) = first_event {
+                break first.min(end).min(in_tail);
             }
             from = batch.end().min(end);
         };

@@ -58,14 +58,17 @@ impl EventStore {
         peers: impl Fn(PartitionId) -> Vec<NodeId>,
     ) -> Vec<(NodeId, Vec<CompactionProgress>)> {
         let (mut by_peer, mut messages) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for log in self.compacted_logs(Chore::Purges, &retention) {
-            let Some(compaction) = retention(log.id.stream).and_then(|it| it.compaction) else {
-                continue;
-            };
+        let compaction_of = |id| retention(id).and_then(|it| it.compaction);
+        for log in self.due_logs(Chore::Purges, |id| compaction_of(id).is_some()) {
+            let Some(compaction) = compaction_of(log.id.stream) else { continue };
             let (epoch, peers) = (self.first_term(log.id.partition), peers(log.id.partition));
             for (peer, question) in log.agree_on_purge(compaction, now, epoch, &peers) {
                 by_peer.entry(peer).or_default().push(question);
                 // It is asked again, in case the question is lost.
+                self.directory.streams.note_change(log.id.stream);
+            }
+            if log.unclean_count() > 0 {
+                log.flag.raise();
                 self.directory.streams.note_change(log.id.stream);
             }
         }
@@ -90,7 +93,7 @@ impl EventStore {
                 let wanted = theirs.wanted.filter(|_| theirs.epoch == epoch);
                 state.wanted = state.wanted.max(wanted.unwrap_or_default());
             }
-            self.directory.streams.note_change(theirs.stream);
+            self.directory.streams.note_peers_compaction(theirs.stream);
             let (clean_to, purged_to) = Default::default();
             let nothing = CompactionProgress { epoch, clean_to, purged_to, wanted: None, ..theirs };
             theirs.wanted.map(|_| log.map_or(nothing, |log| log.progress(epoch)))
@@ -184,6 +187,16 @@ impl PartitionLog {
             purged_to: segment_list.purged_to().max(allowed_to),
             wanted: None,
         }
+    }
+
+    /// How many offsets of its segments only a peer can serve, until this log is clean to its peers' purges.
+    pub fn unclean_count(&self) -> u64 {
+        let (purged_to, start) = (self.purge.lock().peers_purged_to, self.start_offset());
+        let Some(purged_to) = purged_to.filter(|&it| it > start) else { return 0 };
+        let segment_list = self.segment_list.lock();
+        let unclean = segment_list.intact().filter(|it| it.clean_to() < purged_to);
+        let count = |end: Offset, first: Offset| end.0.saturating_sub(first.max(start).0);
+        unclean.map(|it| count(it.summary.end.min(purged_to), it.file_id.first)).sum()
     }
 
     fn may_miss_deletion(&self, from: Offset) -> bool {

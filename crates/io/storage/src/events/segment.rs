@@ -478,14 +478,21 @@ impl EventSegment {
     }
 
     /// The first record batch that reaches past `from`, and has a commit time at or after `time`. Its
-    /// last must be such a one.
-    pub fn batch_at(&self, disk: &dyn Disk, time: Timestamp, from: Offset) -> Result<RecordBatch> {
+    /// last must be such a one. It comes with the offset of its first event, if it has any.
+    pub fn batch_at(
+        &self,
+        disk: &dyn Disk,
+        time: Timestamp,
+        from: Offset,
+    ) -> Result<(RecordBatch, Option<Offset>)> {
         let (bytes, mut batches) = self.load(disk, |index| index.first_at_time(time, from))?;
         batches.retain(|(_, batch)| time <= batch.time && from < batch.end());
         batches.truncate(1);
-        let (_, batches) = unpack(bytes, batches, from, usize::MAX);
+        let (bytes, batches) = unpack(bytes, batches, from, usize::MAX);
         let found = batches.iter().find(|(_, batch)| from < batch.end() && time <= batch.time);
-        found.map(|&(_, batch)| batch).ok_or_else(|| self.damage(INDEX_AT))
+        let &(at, batch) = found.ok_or_else(|| self.damage(INDEX_AT))?;
+        let first = kore_records::decode(bytes.slice(at..at + batch.len)).next().transpose();
+        Ok((batch, first.map_err(|_| self.damage(INDEX_AT))?.map(|it| it.offset)))
     }
 
     /// The first offset from `from` on that its index does not show to be older than `timestamp`.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed, Release};
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 
 use kore_model::{PartitionId, StreamId};
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ struct StreamState {
     bytes: AtomicU64,
     /// A bit for each chore that has not visited the stream since it last changed.
     changed_for: AtomicU8,
+    /// Whether a peer has said how far it has compacted the stream.
+    is_compacted_by_peer: AtomicBool,
 }
 
 /// One part of a stream's size. It counts until it is dropped.
@@ -70,6 +72,17 @@ impl StreamTable {
 
     pub fn note_change(&self, stream: StreamId) {
         self.streams.lock().get(&stream).inspect(|it| it.note_change());
+    }
+
+    pub fn note_peers_compaction(&self, stream: StreamId) {
+        if let Some(state) = self.streams.lock().get(&stream) {
+            state.is_compacted_by_peer.store(true, Relaxed);
+            state.note_change();
+        }
+    }
+
+    pub fn is_compacted_by_peer(&self, stream: StreamId) -> bool {
+        self.streams.lock().get(&stream).is_some_and(|it| it.is_compacted_by_peer.load(Relaxed))
     }
 
     /// The streams that have changed since the chore last asked, in order.

@@ -587,7 +587,7 @@ async fn an_old_disk_whose_map_predates_compaction_serves_no_purged_key() {
     purge_a_tombstone(&kore).await;
     kore.nodes.wipe(2).unwrap();
     fs::rename(old, kore.nodes.data_dir(2)).unwrap();
-    expect_no_deleted_key_after_a_start(&mut kore, true).await;
+    expect_no_deleted_key_after_a_start(&mut kore).await;
 }
 
 async fn replace_a_replica_after_a_purge(stays_compacted: bool) {
@@ -603,8 +603,7 @@ async fn replace_a_replica_after_a_purge(stays_compacted: bool) {
         assert!(catalog.was_ever_compacted(&catalog.streams["latest"]));
     }
     kore.nodes.wipe(2).unwrap();
-    // Without compaction it never becomes clean, and must ask a peer for those events.
-    expect_no_deleted_key_after_a_start(&mut kore, stays_compacted).await;
+    expect_no_deleted_key_after_a_start(&mut kore).await;
 }
 
 async fn offsets_of_latest(kore: &Kore, node: usize, direct: bool) -> Option<Vec<u64>> {
@@ -633,8 +632,9 @@ async fn purge_a_tombstone(kore: &Kore) {
     kore.client.alter_stream("latest", compacted(Duration::from_secs(86_400))).await.unwrap();
 }
 
-async fn expect_no_deleted_key_after_a_start(kore: &mut Kore, direct: bool) {
-    let first = first_offset_after_a_start(kore, direct).await;
+/// The node must come to serve the events by itself, or the stream would need one of the others.
+async fn expect_no_deleted_key_after_a_start(kore: &mut Kore) {
+    let first = first_offset_after_a_start(kore, true).await;
     assert_eq!(first, 1, "a reader that went on at a peer would keep key a");
 }
 
