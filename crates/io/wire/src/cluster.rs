@@ -17,6 +17,7 @@ use serde::Serialize;
 
 use crate::CallOptions;
 use crate::field::{each, group, group_number, millis, node_numbers, nodes, required};
+use crate::map::encode_map;
 use crate::map::node_state;
 use crate::pb::{self, alter_cluster_request};
 
@@ -401,7 +402,7 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
 impl ClusterDescription {
     pub fn encode(self, layout: Layout) -> pb::ClusterDescription {
         let Self { cluster, node, map, leaders, time } = self;
-        let map = map.as_deref().map(Into::into);
+        let map = map.as_deref().map(encode_map).unwrap_or_default();
         pb::ClusterDescription {
             cluster: cluster.0,
             node: node.0,
@@ -419,7 +420,7 @@ impl TryFrom<pb::ClusterDescription> for ClusterDescription {
         Ok(Self {
             cluster: ClusterId(description.cluster),
             node: NodeId(description.node),
-            map: description.map.map(ClusterMap::try_from).transpose()?.map(Arc::new),
+            map: description.decoded_map()?.map(ClusterMap::try_from).transpose()?.map(Arc::new),
             leaders: Leadership::decode_all(description.leaders),
             time: description.time_ms.map(Timestamp),
         })

@@ -47,6 +47,7 @@ pub use cluster::{
 };
 pub use destination::Destination;
 pub use group::{GroupCall, GroupList, NativeGroupRequest};
+pub use map::encode_map;
 pub use page::{Page, PageRecords};
 pub use sizes::{CollectionSizes, IndexSizes, NodeSizes};
 pub use stream::{

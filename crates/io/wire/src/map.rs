@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_control::{
     ClusterId, ClusterMap, ClusterMember, ClusterSettings, ClusterVersion, DiskId, NodeState,
     NodeVersions, Placement,
@@ -11,9 +12,22 @@ use kore_model::{
     Catalog, Collection, Compaction, Invalid, Name, NodeId, PartitionId, Retention, StreamId,
     StreamInfo, TableId, Timestamp, TopicConfigs,
 };
+use prost::Message;
 
 use crate::field::{each, millis, node_numbers, nodes, required, try_each};
 use crate::pb;
+
+/// The map as a [`pb::ClusterDescription`] holds it.
+pub fn encode_map(map: &ClusterMap) -> Bytes {
+    pb::ClusterMap::from(map).encode_to_vec().into()
+}
+
+impl pb::ClusterDescription {
+    pub fn decoded_map(&self) -> Result<Option<pb::ClusterMap>, Invalid> {
+        let map = (!self.map.is_empty()).then(|| pb::ClusterMap::decode(self.map.clone()));
+        map.transpose().map_err(|why| Invalid::Malformed(why.to_string()))
+    }
+}
 
 impl From<&ClusterMap> for pb::ClusterMap {
     fn from(map: &ClusterMap) -> Self {

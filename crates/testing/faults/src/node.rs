@@ -147,7 +147,7 @@ impl Node {
     async fn address_of(&self, node: NodeId) -> Result<String> {
         let request = pb::DescribeRequest { known_version: 0 };
         let description = timeout(CALL_TIMEOUT, self.grpc().describe(request)).await??;
-        let members = description.into_inner().map.context("the node has no map")?.members;
+        let members = description.get_ref().decoded_map()?.context("the node has no map")?.members;
         let member = members.into_iter().find(|it| it.node == node.0);
         Ok(member.context("the node is not in its own map")?.address)
     }

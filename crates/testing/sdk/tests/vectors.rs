@@ -152,7 +152,7 @@ fn map() -> pb::ClusterMap {
 fn description() -> Value {
     let leaders =
         vec![pb::Leadership { partition: Some(0), leader: Some(2), term: 4, is_repeat: false }];
-    let (map, time_ms) = (Some(map()), Some(TIME.0));
+    let (map, time_ms) = (prost::Message::encode_to_vec(&map()).into(), Some(TIME.0));
     let description = pb::ClusterDescription { cluster: CLUSTER, node: 1, map, leaders, time_ms };
     let response = Some(pb::call_response::Response::Description(description.into()));
     let response = pb::CallResponse { correlation_id: 1, response, ..Default::default() };

@@ -225,7 +225,7 @@ impl Kore for GrpcService {
         let (principal, known_version) =
             (self.principal(&request)?, request.get_ref().known_version);
         self.0.node.auth.charge_description(&principal, known_version).map_err(to_status)?;
-        reply(self.0.node.describe(known_version).encode(self.0.node.layout))
+        reply(self.0.node.describe(known_version))
     }
 
     async fn node_status(&self, _: Request<pb::Unit>) -> Reply<pb::NodeStatus> {

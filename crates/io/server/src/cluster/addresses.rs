@@ -7,14 +7,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kore_control::{ClusterMap, DiskId};
 use kore_model::NodeId;
-use parking_lot::RwLock;
+use kore_wire::encode_map;
+use parking_lot::{Mutex, RwLock};
 
 #[derive(Default)]
 pub struct AddressBook {
     /// The nodes that have been found at another address than the map's.
     found: RwLock<BTreeMap<NodeId, String>>,
+    encoded: Mutex<Option<EncodedMap>>,
+}
+
+/// The last map that a client was sent.
+struct EncodedMap {
+    version: u64,
+    found: BTreeMap<NodeId, String>,
+    bytes: Bytes,
 }
 
 impl AddressBook {
@@ -48,6 +58,16 @@ impl AddressBook {
         });
     }
 
+    /// The [corrected](Self::correct) map as clients get it. It is encoded once for all of them, because that
+    /// takes milliseconds, and thousands ask together.
+    pub fn encode(&self, map: Arc<ClusterMap>) -> Bytes {
+        let (mut encoded, version) = (self.encoded.lock(), map.version);
+        let found = self.found.read().clone();
+        encoded.take_if(|it| it.version != version || it.found != found);
+        let encode = || EncodedMap { version, found, bytes: encode_map(&self.correct(map)) };
+        encoded.get_or_insert_with(encode).bytes.clone()
+    }
+
     /// The map with the addresses that are known to be right. Without that, no client could reach a
     /// node that has moved while the control group has no majority.
     pub fn correct(&self, mut map: Arc<ClusterMap>) -> Arc<ClusterMap> {
@@ -57,5 +77,30 @@ impl AddressBook {
             }
         }
         map
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_control::{ClusterId, ClusterMember, ClusterSettings};
+
+    use super::*;
+
+    #[test]
+    fn a_map_is_encoded_again_only_for_a_new_version_or_address() {
+        let founder = ClusterMember::new(DiskId(1), "old:1", String::new());
+        let mut map = Arc::new(ClusterMap::bootstrap(
+            ClusterId(1),
+            ClusterSettings::default(),
+            vec![founder],
+        ));
+        let book = AddressBook::default();
+        let first = book.encode(map.clone());
+        assert_eq!(book.encode(map.clone()).as_ptr(), first.as_ptr());
+        book.set(&map, NodeId(1), "new:1");
+        let moved = book.encode(map.clone());
+        assert_ne!(moved, first);
+        Arc::make_mut(&mut map).version += 1;
+        assert_ne!(book.encode(map), moved);
     }
 }

@@ -14,7 +14,7 @@ use kore_model::{
 };
 use kore_node::{Input, Job, NodeConfig, WorkerId};
 use kore_storage::{Checkpoints, EventStore, WalReader};
-use kore_wire::ClusterDescription;
+use kore_wire::{ClusterDescription, pb};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tracing::warn;
@@ -250,17 +250,14 @@ impl Node {
 
     /// Describes the cluster to a client. The map is included only if it is newer than
     /// `known_version`.
-    pub fn describe(&self, known_version: u64) -> ClusterDescription {
+    pub fn describe(&self, known_version: u64) -> pb::ClusterDescription {
         // Read the leaders first, so that a claim to lead the control group comes with that
         // leader's map.
         let (leaders, map) = (self.view.leaders(), self.view.map());
-        ClusterDescription {
-            cluster: map.cluster,
-            node: self.id,
-            leaders,
-            map: (map.version > known_version).then(|| self.view.addresses.correct(map)),
-            time: self.view.id_time(),
-        }
+        let (cluster, node, time) = (map.cluster, self.id, self.view.id_time());
+        let rest = ClusterDescription { cluster, node, leaders, map: None, time };
+        let map = (map.version > known_version).then(|| self.view.addresses.encode(map));
+        pb::ClusterDescription { map: map.unwrap_or_default(), ..rest.encode(self.layout) }
     }
 
     pub fn has_replica(&self, map: &ClusterMap, group: GroupId) -> bool {

@@ -89,7 +89,7 @@ impl PendingResponse {
             Self::Copied(copied) => copied.0.into(),
             Self::Message(message) => message.0,
             Self::Description { correlation_id, known_version } => {
-                let description = Box::new(node.describe(known_version).encode(node.layout));
+                let description = Box::new(node.describe(known_version));
                 let response = Some(pb::call_response::Response::Description(description));
                 pb::CallResponse { correlation_id, response, ..Default::default() }
             }

@@ -106,7 +106,7 @@ async fn a_client_that_knows_only_partitions_is_told_the_leader_of_each() {
     let description = follower.describe(pb::DescribeRequest::default()).await.unwrap().into_inner();
     let named: BTreeSet<_> = description.leaders.iter().filter_map(|it| it.partition).collect();
     assert_eq!(named, (0..PARTITIONS).collect());
-    let placements = description.map.unwrap().partitions;
+    let placements = description.decoded_map().unwrap().unwrap().partitions;
     let firsts = Vec::from_iter(placements.iter().map(|it| it.replicas[0]));
     assert_eq!(firsts, [1, 2, 1, 2, 1, 2, 1]);
     for partition in 0..PARTITIONS {

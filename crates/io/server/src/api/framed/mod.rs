@@ -9,6 +9,7 @@
 //! - Nothing here waits for a client, a worker or the disk.
 
 mod connection;
+mod map_queue;
 
 use std::io;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use slotmap::{Key, KeyData, SlotMap};
 use tracing::debug;
 
 use self::connection::ConnectionState;
+use self::map_queue::MapQueue;
 use super::Api;
 use crate::os::clock;
 use crate::shared::client_connection::{ClientConnection, ConnectionId};
@@ -48,6 +50,7 @@ pub struct FramedServer {
     outgoing: Vec<u8>,
     /// Responses that are held back to simulate a network's round trip.
     delayed: DelayQueue<(ConnectionId, PendingResponse)>,
+    maps: MapQueue,
     /// The revision of the users against which the connections were last checked.
     checked_revision: u64,
     /// The node's count of evictions at the last scan, and the time of that scan.
@@ -66,6 +69,7 @@ impl FramedServer {
             ready: Vec::new(),
             incoming: vec![0; READ_BYTES].into(),
             outgoing: Vec::new(),
+            maps: MapQueue::default(),
             checked_revision: 0,
             last_sweep: Default::default(),
         }
@@ -102,7 +106,7 @@ impl FramedServer {
     }
 
     pub fn has_more(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.maps.is_empty()
     }
 
     /// When [`Self::send_responses`] next has a delayed response to send.
@@ -148,6 +152,7 @@ impl FramedServer {
     /// Sends the responses, grouped so that those of one connection leave in one write.
     pub fn send_responses(&mut self, responses: &mut Vec<(ConnectionId, PendingResponse)>) {
         self.delayed.exchange(responses);
+        self.pace_maps(responses);
         responses.iter().for_each(|&(id, _)| self.prefetch(id));
         responses.sort_by_cached_key(|&(id, _)| id);
         let (mut responses, now) = (responses.drain(..).peekable(), clock::instant());
@@ -159,6 +164,17 @@ impl FramedServer {
                 self.shed(id);
             }
             own.for_each(drop);
+        }
+    }
+
+    fn pace_maps(&mut self, responses: &mut Vec<(ConnectionId, PendingResponse)>) {
+        let view = &self.api.node.view;
+        if responses.iter().any(|(_, it)| matches!(it, PendingResponse::Description { .. })) {
+            self.maps.hold(responses, view.borrow_map().version);
+        }
+        if !self.maps.is_empty() {
+            let is_open = |id| self.connections.get(id).is_some_and(|it| !it.is_closing);
+            self.maps.release(responses, view.addresses.encode(view.map()).len(), is_open);
         }
     }
 

@@ -35,7 +35,9 @@ impl Kore {
             let mut grpc = self.grpc(node, &self.client.to_builder());
             let ask = kore_wire::pb::DescribeRequest { known_version: version - 1 };
             super::until("the node has the change", async || {
-                grpc.describe(ask).await.is_ok_and(|it| it.get_ref().map.is_some())
+                grpc.describe(ask)
+                    .await
+                    .is_ok_and(|it| it.get_ref().decoded_map().unwrap().is_some())
             })
             .await;
         }
