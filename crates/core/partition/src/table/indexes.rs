@@ -5,6 +5,8 @@
 //! - Once it is whole, each entry has the number of the last change to its row. A removed entry stays
 //!   for some seconds as a tombstone. So a reader can tell whether a range has changed since an
 //!   earlier reading, and find the entries that a recent snapshot had.
+//! - A row leaves without its value being parsed, unless that is small. A command of a few bytes can remove
+//!   a thousand rows of a megabyte.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -29,6 +31,8 @@ const TOMBSTONE_BYTES_MAX: usize = 4 << 20;
 const FORGET_STEPS: usize = 256;
 /// Parsing this much of a value counts as one step.
 const BYTES_PER_STEP: usize = 256;
+/// From this size on, what a value was parsed to is kept.
+const LARGE_VALUE_BYTES: usize = 2 << 10;
 
 /// Each key is a row's indexed values followed by its [`entry_key`].
 pub(crate) type Entries = BTreeMap<Box<[u8]>, Entry>;
@@ -50,6 +54,8 @@ pub(crate) struct SecondaryIndex {
     /// Tells its numbers from those of any other replica's index, and of any earlier one.
     pub build: u64,
     entries: Entries,
+    /// The indexed values of each visited row whose value is large, by its slot.
+    large_rows: BTreeMap<u32, (Membership, Box<[u8]>)>,
     /// The slots below this number have yet to be visited.
     slots_left: u32,
     is_whole: bool,
@@ -96,6 +102,7 @@ impl SecondaryIndex {
             definition,
             build,
             entries,
+            large_rows: BTreeMap::new(),
             slots_left,
             is_whole,
             size,
@@ -163,7 +170,14 @@ impl SecondaryIndex {
     /// must follow.
     pub(super) fn leave(&mut self, slot: u32, row: RowRef) {
         if self.has_visited(slot) {
-            let membership = self.compiled.write_values(row.value, &mut self.leaving);
+            let membership = if row.value.len() >= LARGE_VALUE_BYTES {
+                let (membership, values) = self.large_rows.remove(&slot).expect(IS_KEPT);
+                self.size.bytes -= entry_bytes(&values) as u64;
+                self.leaving.extend_from_slice(&values);
+                membership
+            } else {
+                self.compiled.write_values(row.value, &mut self.leaving)
+            };
             *self.size.count_of(membership) -= 1;
             if membership == Membership::Indexed {
                 entry_key::write(row.key, &mut self.leaving);
@@ -176,6 +190,10 @@ impl SecondaryIndex {
         let mut bytes = take(&mut self.arriving);
         if self.has_visited(slot) {
             let membership = self.compiled.write_values(row.value, &mut bytes);
+            if row.value.len() >= LARGE_VALUE_BYTES {
+                self.large_rows.insert(slot, (membership, bytes[..].into()));
+                self.size.bytes += entry_bytes(&bytes) as u64;
+            }
             *self.size.count_of(membership) += 1;
             if membership == Membership::Indexed {
                 let split = bytes.len() as u16;
@@ -217,6 +235,8 @@ impl SecondaryIndex {
         if self.has_visited(from) != self.has_visited(to) {
             self.leave(from, row);
             self.arrive(to, row, None);
+        } else if let Some(kept) = self.large_rows.remove(&from) {
+            self.large_rows.insert(to, kept);
         }
     }
 
@@ -262,7 +282,27 @@ impl SecondaryIndex {
 }
 
 const HAS_ENTRY: &str = "an indexed row that has been visited has an entry";
+const IS_KEPT: &str = "the values of a large row that has been visited are kept";
 
 fn entry_bytes(bytes: &[u8]) -> usize {
     ENTRY_OVERHEAD_BYTES + bytes.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::Version;
+
+    use super::*;
+
+    #[test]
+    fn a_large_row_leaves_without_its_value_being_read() {
+        let mut index = SecondaryIndex::new("by-n".into(), IndexDefinition::on(["/n"]), 0, 0);
+        let value = format!("{:LARGE_VALUE_BYTES$}", r#"{"n":1}"#).into_bytes();
+        let row = RowRef { key: b"key", version: Version(1), expires: None, value: &value };
+        index.arrive(7, row, None);
+        assert_eq!(index.size().rows, 1);
+        index.leave(7, RowRef { value: &[0; LARGE_VALUE_BYTES], ..row });
+        index.finish_leaving(None);
+        assert_eq!(index.size(), IndexSize::default());
+    }
 }
