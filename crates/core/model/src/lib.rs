@@ -20,6 +20,7 @@ pub mod forgetting;
 pub mod group;
 pub mod hint;
 mod ids;
+mod incapacity;
 mod index;
 mod key_placement;
 mod layout;
@@ -71,6 +72,7 @@ pub use ids::{
     Generation, LogIndex, NodeId, Offset, PartitionId, RaftGroupId, StreamId, StreamPartition,
     TableId, Term, Version,
 };
+pub use incapacity::Incapacity;
 pub use index::{
     CompiledIndex, IndexDefinition, IndexDefinitions, IndexRange, IndexSize, IndexStatus,
     Membership,

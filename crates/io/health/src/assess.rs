@@ -138,6 +138,7 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
             causes.extend((replica.serving && replica.is_fenced).then_some(ProblemCause::Fenced));
             causes.extend(replica.has_keys_in_doubt.then_some(ProblemCause::KeysInDoubt));
         }
+        causes.extend(lease_cause(map, node, replica).filter(|_| !leads));
         findings.add_for(map, replica.group, causes);
     }
     findings.into_problems()
@@ -270,6 +271,12 @@ fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Opt
     } else {
         (replica.missing_events > 0).then_some(ProblemCause::MissingHistory { node })
     }
+}
+
+/// A replica that defers to the standby, though the map has no fence, lacks the site lease.
+fn lease_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Option<ProblemCause> {
+    (replica.is_fenced && map.standby.exists && !map.standby.is_fenced())
+        .then_some(ProblemCause::NoSiteLease { node })
 }
 
 /// Whether the replica knows that a majority has lost data, though it waits for nobody.
@@ -555,6 +562,7 @@ impl<'a> StatusIndex<'a> {
             follower_cause(node, leader)
                 .or(is_behind.then_some(ProblemCause::CatchingUp { node }))
                 .or(has_left.then_some(ProblemCause::NotFollowing { node }))
+                .or(lease_cause(self.map, node, replica).filter(|_| !leader.is_fenced))
         })
     }
 }

@@ -85,6 +85,10 @@ pub enum ProblemCause {
     NotFollowing {
         node: NodeId,
     },
+    /// The node lacks the site lease, and leads none of these groups.
+    NoSiteLease {
+        node: NodeId,
+    },
     /// The groups have fewer voters than they are meant to, or count on a retired one.
     UnderReplicated,
     /// The groups must leave a node that is dead or draining, and no other has room for them.
@@ -320,6 +324,13 @@ impl Display for Problem {
             ProblemCause::NoMemoryToCatchUp { node } => {
                 writeln!(f, "Node {node} has no memory to catch up in {groups}.")?;
                 write!(f, "  Delete data, or give it more memory.")
+            }
+            ProblemCause::NoSiteLease { node } => {
+                writeln!(f, "Node {node} has no site lease, so it serves nothing.")?;
+                write!(
+                    f,
+                    "  Check that `kore backup follow` or the standby runs, and can reach it."
+                )
             }
             ProblemCause::NoRedundancy => {
                 write!(f, "Fewer than three replicas in {groups}.\n  ")?;

@@ -87,8 +87,8 @@ pub(crate) enum Eligibility {
     Ineligible,
     /// Its node is at its disk limit.
     AtLimit,
-    /// Nobody seems able to connect to its node. It may still lead if no other replica can, since
-    /// the fault may be with all of its neighbours.
+    /// Nobody seems able to connect to its node, or that lacks the site lease or the time. It may still
+    /// lead if no other replica can, since the fault may be with all of its neighbours.
     Unreachable,
     /// Its disk is full or near its limit, so it may soon serve only reads.
     NearDiskLimit,

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kore_model::{NodeId, Resource};
+use kore_model::{Incapacity, NodeId, Resource};
 use kore_partition::rare;
 use raft::eraftpb::MessageType;
 use rand::Rng;
@@ -94,7 +94,25 @@ impl RaftGroup {
         }
     }
 
+    pub(super) fn incapacity(&self, cx: &Context) -> Option<Incapacity> {
+        if cx.has_site_lease_lapsed() {
+            Some(Incapacity::NoLease)
+        } else if cx.state.known_time().is_none() {
+            Some(Incapacity::NoTime)
+        } else {
+            None
+        }
+    }
+
     pub(super) fn eligibility(&self, cx: &Context) -> Eligibility {
+        // Each rank makes a leader leave, and still lets a replica campaign, since all may lack the same.
+        self.eligibility_by_health(cx).min(match self.incapacity(cx) {
+            Some(Incapacity::NoLease | Incapacity::NoTime) => Eligibility::Unreachable,
+            None => Eligibility::Eligible,
+        })
+    }
+
+    fn eligibility_by_health(&self, cx: &Context) -> Eligibility {
         if self.is_restoring() {
             Eligibility::Restoring
         } else if !self.is_proven()

@@ -58,11 +58,11 @@ impl Cluster {
         NodeResponse::Unavailable
     }
 
-    pub(crate) fn ticket(&mut self, host: HostId) -> LeaseTicket {
+    pub fn ticket(&mut self, host: HostId) -> LeaseTicket {
         LeaseTicket { issuer: self.running(host).incarnation.0, issued: self.clocks(host).instant }
     }
 
-    pub(crate) fn grant_site_lease(
+    pub fn grant_site_lease(
         &mut self,
         host: HostId,
         token: u64,

@@ -315,7 +315,7 @@ fn put(world: &mut World) -> Judgement {
     Ok(())
 }
 
-fn alter(world: &mut World, change: MetadataChange) -> Judgement {
+pub fn alter(world: &mut World, change: MetadataChange) -> Judgement {
     let response = world.alter_cluster(change, CALL_TIMEOUT)?;
     assert!(matches!(response, Response::Changed { .. }), "{response:?}");
     Ok(())

@@ -36,6 +36,7 @@ mod groups;
 mod health;
 mod identity;
 mod idle_writes;
+mod incapacity;
 mod lagging;
 mod large_cluster;
 mod large_reads;

@@ -187,6 +187,7 @@ impl<'a> SampleIndex<'a> {
         for problem in &health.problems {
             if let ProblemCause::Waiting { node, .. }
             | ProblemCause::CatchingUp { node }
+            | ProblemCause::NoSiteLease { node }
             | ProblemCause::NoMemoryToCatchUp { node } = problem.cause
             {
                 behind.entry(node).or_default().extend(groups_of(problem, &sample.status.map));
