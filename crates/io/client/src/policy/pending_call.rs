@@ -271,6 +271,9 @@ impl PendingCall {
             }
             _ => return Some(response),
         };
+        // A build is no overload, and may outlast any budget.
+        let awaits_build =
+            matches!(response, Response::NotAttempted(NotAttempted::IndexBuilding { .. }));
         match response {
             _ if self.is_awaiting_barrier() => {}
             Response::Unknown(unknown) => self.unknown_outcome = Some(unknown),
@@ -281,7 +284,8 @@ impl PendingCall {
         let is_immediate = is_free && self.attempts <= IMMEDIATE_RETRIES;
         let at = if is_immediate { now } else { now + at_least + backoff(self.attempts - 1, rng) };
         let at = at.max(self.staggered_until.unwrap_or(at));
-        let is_affordable = at < self.retry_cutoff && (self.has_lost_leader || budget.spend());
+        let is_affordable =
+            at < self.retry_cutoff && (self.has_lost_leader || awaits_build || budget.spend());
         let failure = (!is_affordable)
             .then(|| self.failure(self.sent_to().and(self.coordinator.or(self.routed_to))));
         self.stage = CallStage::Ready(at);

@@ -92,3 +92,19 @@ fn two_nodes_that_name_each_other_do_not_start_a_storm() {
     }
     assert!(on_response < 50, "{on_response} copies");
 }
+
+#[test]
+fn a_call_waits_for_an_index_beyond_the_retry_budget() {
+    let (mut story, mut answered) = (Story::new(), 0);
+    story.timeout = Duration::from_secs(60);
+    let call = story.submit(Request::Get(Key::new("orders", "7")).into());
+    for _ in 0..5000 {
+        story.wait_ms(10);
+        if answered < story.sent.len() {
+            story.answer(not_attempted(NotAttempted::IndexBuilding { partition: P0 }));
+            answered += 1;
+        }
+    }
+    assert_eq!(story.response(call), None);
+    assert!((200..600).contains(&answered), "it was sent {answered} times");
+}
