@@ -12,16 +12,19 @@
 //!   has deleted them too.
 //! - Every new reader needs a fresh answer. One that goes on from its last page does not, because
 //!   events never change within an epoch.
+//! - A follower cannot tell "nothing new" from "nothing gets here". So while a tail that relies on it is
+//!   quiet, it asks again every few seconds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{NodeId, NotAttempted, Offset, PartitionId, Response, StreamId, Term};
 use kore_node::{Job, epoch_of_term};
 use kore_wire::{Fetch, Start};
-use parking_lot::RwLock;
-use tokio::time::{sleep, timeout};
+use parking_lot::{Mutex, RwLock};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Fanout;
 use super::cursor::ReadCursor;
@@ -31,11 +34,24 @@ use crate::shared::inbox::RequestCost;
 /// It is less than a client waits before it tries another replica.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(900);
 const POLL_PERIOD: Duration = Duration::from_millis(4);
+/// How often a quiet stream partition is compared with its leader's, however many tails it has.
+const RECHECK_PERIOD: Duration = Duration::from_secs(5);
+/// A comparison that fails is repeated after this long, which allows for an election.
+const RECHECK_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// For each stream partition, the latest epoch in which a leader has told this process an end
 /// offset, and the first that it told.
 #[derive(Default)]
-pub struct LeaderEnds(RwLock<BTreeMap<(StreamId, PartitionId), (u64, Offset)>>);
+pub struct LeaderEnds {
+    first: RwLock<BTreeMap<(StreamId, PartitionId), (u64, Offset)>>,
+    rechecks: Mutex<BTreeMap<(StreamId, PartitionId), Recheck>>,
+}
+
+/// The last comparison of a quiet stream partition with its leader's.
+struct Recheck {
+    began: Instant,
+    failed: Option<Instant>,
+}
 
 impl Fanout {
     /// Waits until this node's replica has every event that its leader had published before the
@@ -58,6 +74,38 @@ impl Fanout {
         end.ok_or(NotAttempted::Unavailable { partition: Some(cursor.cluster_partition) })
     }
 
+    /// Whether the replica has been found unable to catch up after `since`. It looks in the background,
+    /// so the caller must keep asking.
+    pub fn has_fallen_behind(self: &Arc<Self>, cursor: &ReadCursor, since: Instant) -> bool {
+        let (key, now) = ((cursor.stream, cursor.cluster_partition), Instant::now());
+        let mut rechecks = self.leader_ends.rechecks.lock();
+        let last = rechecks.get(&key);
+        if last.is_some_and(|it| it.failed > Some(since)) {
+            return true;
+        }
+        if last.is_none_or(|it| now - it.began >= RECHECK_PERIOD) {
+            let is_new = rechecks.insert(key, Recheck { began: now, failed: None }).is_none();
+            if is_new && rechecks.len().is_power_of_two() {
+                rechecks.retain(|_, it| now - it.began < RECHECK_PERIOD);
+            }
+            tokio::spawn(self.clone().recheck(cursor.clone()));
+        }
+        false
+    }
+
+    async fn recheck(self: Arc<Self>, cursor: ReadCursor) {
+        if self.catch_up(&cursor).await.is_ok() {
+            return;
+        }
+        sleep(RECHECK_RETRY_PAUSE).await;
+        let key = (cursor.stream, cursor.cluster_partition);
+        if self.catch_up(&cursor).await.is_err()
+            && let Some(recheck) = self.leader_ends.rechecks.lock().get_mut(&key)
+        {
+            recheck.failed = Some(Instant::now());
+        }
+    }
+
     /// Asks the leader before which offset the events have been deleted on request.
     pub async fn deleted_on_request(&self, cursor: &ReadCursor) -> Option<Offset> {
         let (leader, term) = self.leader_and_term(cursor)?;
@@ -68,7 +116,7 @@ impl Fanout {
     pub fn has_caught_up(&self, cursor: &ReadCursor) -> bool {
         let Some(epoch) = self.epoch(cursor) else { return false };
         let told =
-            self.leader_ends.0.read().get(&(cursor.stream, cursor.cluster_partition)).copied();
+            self.leader_ends.first.read().get(&(cursor.stream, cursor.cluster_partition)).copied();
         told.is_some_and(|(then, end)| then == epoch && self.has_reached(cursor, epoch, end))
             && !self.is_leaving(cursor.cluster_partition)
     }
@@ -134,7 +182,7 @@ impl Fanout {
 
     fn remember_end(&self, cursor: &ReadCursor, epoch: u64, end: Offset) {
         let (mut ends, key) =
-            (self.leader_ends.0.write(), (cursor.stream, cursor.cluster_partition));
+            (self.leader_ends.first.write(), (cursor.stream, cursor.cluster_partition));
         if ends.get(&key).is_some_and(|&(then, _)| then == epoch) {
             return;
         }

@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::mpsc::UnboundedSender;
 use futures::stream::{self, BoxStream};
@@ -33,6 +34,8 @@ pub(super) const PUSH_BYTES: usize = 512 << 10;
 const REMOTE_READS_MAX: usize = 4;
 /// The most partitions of one subscription that ask their leaders for an end offset at once.
 const CATCH_UPS_MAX: usize = 256;
+/// A partition that has had no page for this long may be at a replica that has fallen behind.
+const QUIET_PERIOD: Duration = Duration::from_secs(1);
 
 /// Produces the pushes of one subscription, for the partitions that have a replica on this node.
 pub struct LocalSubscription {
@@ -54,6 +57,8 @@ pub struct LocalSubscription {
     /// In the role [`TailRole::Any`], takes the partitions that other nodes must serve from now on.
     to_relay: UnboundedSender<Vec<ReadPosition>>,
     next_review: Instant,
+    /// When the present [`QUIET_PERIOD`] began.
+    quiet_since: Instant,
     /// The view's count of changes at the last review. If it is the same, no leader has moved.
     view_changes_seen: Option<u64>,
 }
@@ -65,6 +70,8 @@ struct SubscribedPartition {
     /// Whether it waits for a remote read. It is not read locally until that has ended.
     is_in_hole: bool,
     is_catching_up: bool,
+    /// Whether it has had no page in the present [`QUIET_PERIOD`].
+    is_quiet: bool,
 }
 
 /// The result of [`Fanout::catch_up`], with the index of its partition.
@@ -90,7 +97,13 @@ impl LocalSubscription {
             fanout.notifier.watch(stream, cursors.iter().map(|it| it.cluster_partition).collect());
         let subscribe = |cursor| {
             let stats = ReaderStats::default();
-            Some(SubscribedPartition { cursor, stats, is_in_hole: false, is_catching_up: true })
+            Some(SubscribedPartition {
+                cursor,
+                stats,
+                is_in_hole: false,
+                is_catching_up: true,
+                is_quiet: false,
+            })
         };
         let partitions = cursors.iter().cloned().map(subscribe).collect();
         let shared = fanout.clone();
@@ -112,6 +125,7 @@ impl LocalSubscription {
             catch_ups: catch_ups.buffer_unordered(CATCH_UPS_MAX).fuse().boxed(),
             to_relay,
             next_review: Instant::now(),
+            quiet_since: Instant::now(),
             view_changes_seen: None,
         }
     }
@@ -146,6 +160,7 @@ impl LocalSubscription {
             if Instant::now() >= self.next_review {
                 self.next_review = Instant::now() + KEEP_ALIVE;
                 self.stop_unservable(&mut stops);
+                self.stop_behind(&mut stops);
                 self.redirect(&mut push.stops);
             }
             self.relay(&mut stops);
@@ -237,6 +252,32 @@ impl LocalSubscription {
             };
             stops.push((cursor.position(), why));
             *slot = None;
+        }
+    }
+
+    /// Stops the quiet partitions whose replica has fallen behind. In the other roles, a follower sends
+    /// every quiet reader back to the leader.
+    fn stop_behind(&mut self, stops: &mut Vec<Stopped>) {
+        if self.role != TailRole::Any || self.quiet_since.elapsed() < QUIET_PERIOD {
+            return;
+        }
+        let (since, node) =
+            (std::mem::replace(&mut self.quiet_since, Instant::now()), &self.fanout.node);
+        for slot in &mut self.partitions {
+            let Some(SubscribedPartition { cursor, is_quiet, is_in_hole: false, .. }) = slot else {
+                continue;
+            };
+            let partition = cursor.cluster_partition;
+            if std::mem::replace(is_quiet, true)
+                && node.view.leader(node.group_of(partition)) != Some(node.id)
+                && self.fanout.has_fallen_behind(cursor, since)
+            {
+                stops.push((
+                    cursor.position(),
+                    NotAttempted::Unavailable { partition: Some(partition) },
+                ));
+                *slot = None;
+            }
         }
     }
 
@@ -334,6 +375,7 @@ impl LocalSubscription {
                     self.watcher.mark_unread(nth);
                 }
                 let must_send = !subscribed.stats.has_sent_page() || !page.is_empty();
+                subscribed.is_quiet &= page.is_empty();
                 subscribed.stats.record_page(&page);
                 if must_send {
                     push.pages.push(page);
