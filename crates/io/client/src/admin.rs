@@ -288,7 +288,7 @@ impl Client {
             return None;
         }
         let ask = |member: &MemberStatus| {
-            let target = self.driver.member(map, member.node);
+            let target = self.driver.member_by_any_way(map, member.node);
             GrpcClient::ask(target, self.timeout, |node| node.describe(map.version))
         };
         let asked: Vec<_> = members.iter().filter(|it| it.status.is_ok()).map(ask).collect();
@@ -300,7 +300,7 @@ impl Client {
     /// Returns one member's status. It fails if the member's address leads to another node, or to
     /// another cluster.
     pub async fn member_status(&self, map: &ClusterMap, node: NodeId) -> Result<NodeStatus, Error> {
-        let target = self.driver.member(map, node);
+        let target = self.driver.member_by_any_way(map, node);
         let status = GrpcClient::ask(target, self.timeout, GrpcClient::node_status).await?;
         if status.node != node {
             let why = format!("node {} answers in its place", status.node);
@@ -332,7 +332,7 @@ impl Client {
     pub async fn cluster_time(&self) -> Option<kore_model::Timestamp> {
         let map = self.map();
         let ask = |(node, _)| {
-            GrpcClient::ask(self.driver.member(&map, node), self.timeout, |it| {
+            GrpcClient::ask(self.driver.member_by_any_way(&map, node), self.timeout, |it| {
                 it.describe(u64::MAX)
             })
         };
@@ -364,7 +364,7 @@ impl Client {
 
     async fn accept(&self, node: NodeId, after_pause: bool) -> Result<bool, Error> {
         let timeout = self.timeout.saturating_add(ACCEPT_DELAY_MAX);
-        let node = self.driver.member(&self.map(), node);
+        let node = self.driver.member_by_any_way(&self.map(), node);
         GrpcClient::ask(node, timeout, |it| it.accept_clocks(after_pause)).await
     }
 
@@ -385,12 +385,12 @@ impl Client {
 
     /// Like [`Self::trust_disk`], but it fails if the member's address leads to another node.
     pub async fn trust_disk_of(&self, map: &ClusterMap, node: NodeId) -> Result<(), Error> {
-        self.trust(self.driver.member(map, node), false).await
+        self.trust(self.driver.member_by_any_way(map, node), false).await
     }
 
     /// Like [`Self::trust_moved_disk`], but it fails if the member's address leads to another node.
     pub async fn trust_moved_disk_of(&self, map: &ClusterMap, node: NodeId) -> Result<(), Error> {
-        self.trust(self.driver.member(map, node), true).await
+        self.trust(self.driver.member_by_any_way(map, node), true).await
     }
 
     async fn trust(&self, node: ConnectTarget, original_is_gone: bool) -> Result<(), Error> {
@@ -405,7 +405,10 @@ impl Client {
         node: NodeId,
         request: kore_wire::pb::UpgradeRequest,
     ) -> Result<kore_wire::pb::UpgradeStatus, Error> {
-        GrpcClient::ask(self.driver.member(map, node), self.timeout, |it| it.upgrade(request)).await
+        GrpcClient::ask(self.driver.member_by_any_way(map, node), self.timeout, |it| {
+            it.upgrade(request)
+        })
+        .await
     }
 
     /// Proposes any metadata change. The methods above that create, drop or set something use this.

@@ -13,18 +13,25 @@ pub struct BackupConnection(GrpcClient);
 
 impl Client {
     /// Connects to a member of `map`. Any other node at its address closes the connection.
-    pub async fn backup_connection(
+    pub fn backup_connection(
         &self,
         map: &ClusterMap,
         node: NodeId,
-    ) -> Result<BackupConnection, Error> {
-        GrpcClient::open(&self.driver.member(map, node)).await.map(BackupConnection)
+    ) -> impl Future<Output = Result<BackupConnection, Error>> + use<> {
+        let target = self.driver.member_by_any_way(map, node);
+        async move { GrpcClient::open(&target).await.map(BackupConnection) }
     }
 }
 
 impl BackupConnection {
     /// Sends a request in the encoding of `kore_backup::protocol`, and returns the response.
     pub async fn call(&self, request: Bytes) -> Result<Bytes, Error> {
+        self.0.expect_response();
         self.0.clone().backup(request).await
+    }
+
+    /// Whether it has owed a response for seconds, so that new requests had better take another.
+    pub fn is_silent(&self) -> bool {
+        self.0.is_silent()
     }
 }

@@ -41,6 +41,19 @@ impl Client {
         self.driver.fetch(node, Fetch { decoded: false, direct: true, ..fetch }).await
     }
 
+    /// Like [`Self::fetch_from`], but it also returns `None` after a `period` in which the node has sent no data.
+    #[doc(hidden)]
+    pub async fn fetch_from_until_silent(
+        &self,
+        node: NodeId,
+        fetch: Fetch,
+        period: Duration,
+    ) -> Option<Result<Page, NotAttempted>> {
+        let connection = timeout(period, self.driver.grpc(node)).await.ok()??;
+        let page = connection.clone().fetch(Fetch { decoded: false, direct: true, ..fetch });
+        connection.until_silent(period, page).await?.ok()
+    }
+
     /// Keeps in `failure` what to tell the caller if the time runs out.
     async fn fetch_anywhere(
         &self,

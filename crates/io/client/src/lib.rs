@@ -85,5 +85,5 @@ pub use scan::{ScanCursor, TablePage, TableSize};
 pub use tail::{ConsumerRecord, Pages, Tail};
 pub use transport::Grpc;
 #[doc(hidden)]
-pub use transport::{Connecting, Detour, PushReader, Resolved};
+pub use transport::{Connecting, Detour, PushReader, Resolved, fail_when_silent};
 pub use users::UserAltered;

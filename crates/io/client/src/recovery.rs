@@ -23,7 +23,10 @@ impl Client {
         orders: Vec<RebuildOrder>,
     ) -> Result<(), Error> {
         let request = pb::RebuildRequest { orders: orders.into_iter().map(Into::into).collect() };
-        GrpcClient::ask(self.driver.member(map, node), self.timeout, |it| it.rebuild(request)).await
+        GrpcClient::ask(self.driver.member_by_any_way(map, node), self.timeout, |it| {
+            it.rebuild(request)
+        })
+        .await
     }
 
     /// Returns the node's parts of the batches that depend on the `rebuilt` partitions.
@@ -34,7 +37,7 @@ impl Client {
         rebuilt: &BTreeSet<RaftGroupId>,
     ) -> Result<Vec<UnsettledPart>, Error> {
         let request = pb::ListUnsettledRequest { rebuilt: rebuilt.iter().map(|it| it.0).collect() };
-        let target = self.driver.member(map, node);
+        let target = self.driver.member_by_any_way(map, node);
         let list = GrpcClient::ask(target, self.timeout, |it| it.list_unsettled(request)).await?;
         Ok(list.parts.into_iter().map(Into::into).collect())
     }

@@ -19,7 +19,7 @@ impl Client {
         let (map, timeout) = (self.map(), self.timeout.min(STATUS_TIMEOUT));
         let mut asked = Vec::new();
         for (node, _) in map.nodes() {
-            let target = self.driver.member(&map, node);
+            let target = self.driver.member_by_any_way(&map, node);
             asked.push(GrpcClient::ask(target, timeout, GrpcClient::node_sizes));
         }
         let mut asked = stream::iter(asked).buffer_unordered(ASKED_AT_ONCE);

@@ -73,7 +73,7 @@ impl Client {
         let map = self.describe().await?;
         let mut failure = NotAttempted::Unavailable { partition: None }.into();
         for node in self.driver.with(|dispatcher| dispatcher.replicas(GroupId::Control)) {
-            let target = self.driver.member(&map, node);
+            let target = self.driver.member_by_any_way(&map, node);
             match GrpcClient::ask(target, self.timeout, GrpcClient::list_users).await {
                 Err(error) if error.is_retryable() => failure = error,
                 users => return users,
@@ -86,7 +86,7 @@ impl Client {
         let map = self.describe().await.unwrap_or_else(|_| self.map());
         let ask = async |node| {
             let describe = |node: GrpcClient| node.describe(u64::MAX);
-            let target = self.driver.member(&map, node);
+            let target = self.driver.member_by_any_way(&map, node);
             GrpcClient::ask(target, PROPAGATION_TIMEOUT, describe).await.ok().map(|_| node)
         };
         let answers: Vec<_> = map.nodes().map(|(node, _)| ask(node)).collect();
@@ -106,7 +106,9 @@ impl Client {
     ) -> bool {
         loop {
             let describe = |node: GrpcClient| node.describe(version.saturating_sub(1));
-            match GrpcClient::ask(self.driver.member(map, node), self.timeout, describe).await {
+            match GrpcClient::ask(self.driver.member_by_any_way(map, node), self.timeout, describe)
+                .await
+            {
                 Ok(description) if description.map.is_none() => sleep(PROPAGATION_POLL).await,
                 Ok(_) => return true,
                 Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::Unauthenticated))) => {

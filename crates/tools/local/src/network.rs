@@ -122,6 +122,20 @@ pub fn refuse_clients(node: usize) -> Result<(), Error> {
     )
 }
 
+/// Drops all packets of the connections that clients now have to the node. New ones work.
+pub fn forget_client_connections(node: usize) -> Result<(), Error> {
+    let list = format!("ss -Htn dst {} | awk '{{ sub(/.*:/, \"\", $4); print $4 }}'", ip(node));
+    let rule = format!("add rule cuts in ip saddr {CLIENTS} tcp sport $port drop");
+    let name = namespace(node);
+    run(&format!("for port in $({list}); do nsenter --net=/run/netns/{name} nft {rule}; done"))
+}
+
+/// From now on, all that the node is sent shares this rate.
+pub fn limit_downlink(node: usize, mbit: u32) -> Result<(), Error> {
+    let name = namespace(node);
+    run(&format!("tc qdisc add dev to-{name} root tbf rate {mbit}mbit burst 16kb limit 100kb"))
+}
+
 /// Resets the connection of one in 300 of the packets that bring the node data.
 pub fn reset_some(node: usize) -> Result<(), Error> {
     nft(

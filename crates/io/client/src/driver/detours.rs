@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Weak;
 use std::time::Duration;
 
+use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId};
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
@@ -78,6 +79,17 @@ impl Searches {
 impl Driver {
     pub(super) fn via(&self, node: NodeId) -> Option<NodeId> {
         self.vias.borrow().get(&node).copied()
+    }
+
+    /// Like [`Self::member`], for a request that only this member can answer. No call makes it a suspect,
+    /// so each connection looks for a detour by itself, unless the cluster does not hear the member either.
+    pub fn member_by_any_way(&self, map: &ClusterMap, node: NodeId) -> ConnectTarget {
+        let target = self.member(map, node);
+        if self.credentials.detour.is_some() || map.is_silent(node) {
+            return target;
+        }
+        let others = map.nodes().map(|(id, _)| id).filter(|&id| id != node && !map.is_silent(id));
+        target.or_through(map, others.choose_multiple(&mut rand::rng(), VIAS_PER_SEARCH))
     }
 
     /// Ends when the way to the node is no longer what it is at this call.

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -20,17 +23,20 @@ use kore_wire::{
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use tokio_util::io::InspectReader;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Code, Status};
 
-use super::{ClientCredentials, ConnectTarget, connect, maps};
+use super::{ClientCredentials, ConnectTarget, connect, fail_when_silent, maps};
 use crate::Error;
 
 /// It is twice the longest that a coordinator holds a heartbeat.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// One frame of HTTP/2. Fewer bytes may be only the answers to small requests.
+const PROGRESS_BYTES: usize = 16 << 10;
 
 /// A gRPC client whose methods translate their requests and responses.
 #[derive(Clone, Debug)]
@@ -38,6 +44,7 @@ pub struct GrpcClient {
     address: Arc<str>,
     grpc: Grpc,
     bearer: Bearer,
+    received_bytes: Arc<AtomicUsize>,
     /// When the first request since the last response was made.
     awaited_since: Arc<Mutex<Option<Instant>>>,
 }
@@ -96,13 +103,24 @@ impl tower::Service<Uri> for ConnectTarget {
 
     fn call(&mut self, _: Uri) -> Self::Future {
         let target = self.clone();
-        Box::pin(async move { connect(&target, &[]).await.map(TokioIo::new) })
+        Box::pin(async move {
+            let socket = connect(&target, &[]).await?;
+            fail_when_silent(socket.tcp(), false).map(|()| TokioIo::new(socket))
+        })
     }
 }
 
 impl GrpcClient {
     pub async fn open(target: &ConnectTarget) -> Result<Self, Error> {
-        let (address, socket) = (&*target.address, target.clone());
+        let (address, received_bytes) = (&*target.address, Arc::<AtomicUsize>::default());
+        let counter = received_bytes.clone();
+        let socket = tower::ServiceExt::<Uri>::map_response(
+            target.clone(),
+            move |socket: TokioIo<MaybeTlsStream>| {
+                let count = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len(), Relaxed);
+                TokioIo::new(InspectReader::new(socket.into_inner(), count))
+            },
+        );
         let connect = async {
             let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
             endpoint.connect_with_connector(socket).await
@@ -112,17 +130,36 @@ impl GrpcClient {
             address: address.into(),
             grpc: target.grpc(channel),
             bearer: Bearer(target.credentials.clone()),
+            received_bytes,
             awaited_since: Arc::default(),
         })
     }
 
-    pub(super) fn expect_response(&self) {
+    pub(crate) fn expect_response(&self) {
         self.awaited_since.lock().get_or_insert_with(Instant::now);
     }
 
     /// Whether the network may have dropped this one connection.
-    pub(super) fn is_silent(&self) -> bool {
+    pub(crate) fn is_silent(&self) -> bool {
         self.awaited_since.lock().is_some_and(|since| since.elapsed() > SILENCE_MAX)
+    }
+
+    /// Waits for a response on this connection, and gives up only after a `period` in which no data has come.
+    pub(crate) async fn until_silent<T>(
+        &self,
+        period: Duration,
+        response: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut response = pin!(response);
+        loop {
+            let before = self.received_bytes.load(Relaxed);
+            let outcome = tokio::time::timeout(period, &mut response).await.ok();
+            if outcome.is_some()
+                || self.received_bytes.load(Relaxed).wrapping_sub(before) < PROGRESS_BYTES
+            {
+                return outcome;
+            }
+        }
     }
 
     pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, NotAttempted>, Error> {

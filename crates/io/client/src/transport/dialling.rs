@@ -13,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -23,6 +24,12 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
 const FIRST_LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long to wait for one seed or address before trying the next as well.
 const NEXT_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// A connection whose bytes go unacknowledged for this long is dead. Redialling is quicker than
+/// waiting for TCP's own ever rarer retries.
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A process may have thousands of idle connections, so most are probed only after this long.
+const IDLE_BEFORE_PROBE: Duration = Duration::from_secs(60);
 
 /// Each name that this process has dialled. One has at most one look-up, and so one thread.
 static NAMES: Mutex<BTreeMap<String, Name>> = Mutex::new(BTreeMap::new());
@@ -97,6 +104,16 @@ impl Resolved {
         let failure = failures.pop().expect("there is an address");
         Err(if self.is_remembered { io::Error::other(failure) } else { failure })
     }
+}
+
+/// Makes the socket fail if the other host vanishes, or the network forgets the connection. One that
+/// `is_seldom_idle` is probed after a second.
+pub fn fail_when_silent(socket: &TcpStream, is_seldom_idle: bool) -> io::Result<()> {
+    let idle = if is_seldom_idle { KEEPALIVE_INTERVAL } else { IDLE_BEFORE_PROBE };
+    let socket = SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle).with_interval(KEEPALIVE_INTERVAL))
 }
 
 /// It has a thread of its own, because a runtime would wait for it when it ends.

@@ -10,16 +10,18 @@ mod responses;
 mod send_queue;
 
 pub use connection::{Grpc, GrpcClient, unreachable};
-pub use dialling::Resolved;
 pub(crate) use dialling::first_success;
+pub use dialling::{Resolved, fail_when_silent};
 pub use link::{Link, LinkOwner, LinkReport};
 pub use pushes::PushReader;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select};
 use kore_control::{ClusterMap, Token};
 use kore_model::{NodeId, NotAttempted};
 use kore_tls::{Connector, FollowedFile, MaybeTlsStream};
@@ -28,10 +30,12 @@ use kore_wire::{Destination, login};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// This is long enough for one lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long the usual way to a member is tried alone, if there are others.
+const HEAD_START: Duration = Duration::from_millis(250);
 /// The timeout for the TLS handshake, and again for the login. A node is slow at both when all its
 /// clients connect at once.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,6 +50,8 @@ pub struct ConnectTarget {
     destination: Option<Destination>,
     /// The member that copies the connection's bytes, if the direct link is broken.
     via: Option<Arc<Self>>,
+    /// The members to go through if that way is slow to connect, or fails.
+    spare_vias: Vec<Self>,
     credentials: Arc<ClientCredentials>,
 }
 
@@ -91,7 +97,14 @@ impl ClientCredentials {
 
 impl ConnectTarget {
     pub fn any(address: &str, credentials: Arc<ClientCredentials>) -> Self {
-        Self { address: address.into(), resolved: None, destination: None, via: None, credentials }
+        Self {
+            address: address.into(),
+            resolved: None,
+            destination: None,
+            via: None,
+            spare_vias: Vec::new(),
+            credentials,
+        }
     }
 
     pub fn at(self, resolved: Resolved) -> Self {
@@ -106,6 +119,7 @@ impl ConnectTarget {
             resolved: None,
             destination: Some(Destination { cluster: map.cluster, node }),
             via: None,
+            spare_vias: Vec::new(),
             credentials,
         }
     }
@@ -114,6 +128,11 @@ impl ConnectTarget {
     pub fn through(self, map: &ClusterMap, via: Option<NodeId>) -> Self {
         let via = via.map(|via| Self::member(map, via, self.credentials.clone()).into());
         Self { via, ..self }
+    }
+
+    pub fn or_through(self, map: &ClusterMap, vias: Vec<NodeId>) -> Self {
+        let spare = |via| Self::member(map, via, self.credentials.clone());
+        Self { spare_vias: vias.into_iter().map(spare).collect(), ..self }
     }
 }
 
@@ -133,13 +152,37 @@ async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsS
 /// Connects, and completes TLS.
 fn open_stream(target: ConnectTarget) -> Connecting {
     Box::pin(async move {
-        let socket = match (&target.via, target.destination) {
-            (Some(via), Some(to)) => open_detour(via, to.node).await?,
-            _ => open_socket(&target).await?,
+        let socket = match target.destination.filter(|_| !target.spare_vias.is_empty()) {
+            Some(to) => open_any_way(&target, to.node).await?,
+            None => open_usual_way(&target).await?,
         };
         let handshake = target.credentials.connector.handshake(socket, &target.address);
         timeout(LOGIN_TIMEOUT, handshake).await?
     })
+}
+
+async fn open_usual_way(target: &ConnectTarget) -> io::Result<TcpStream> {
+    match (&target.via, target.destination) {
+        (Some(via), Some(to)) => open_detour(via, to.node).await,
+        _ => open_socket(target).await,
+    }
+}
+
+/// If every way fails, the error is that of the usual one. The others take no longer than it may.
+async fn open_any_way(target: &ConnectTarget, to: NodeId) -> io::Result<TcpStream> {
+    let (deadline, mut usual) = (Instant::now() + CONNECT_TIMEOUT, pin!(open_usual_way(target)));
+    let detour = |via: ConnectTarget| async move { open_detour(&via, to).await };
+    let detours = timeout_at(deadline, first_success(target.spare_vias.clone(), detour));
+    let detours = pin!(detours.map(|it| it.ok()?.ok()));
+    match timeout(HEAD_START, &mut usual).await {
+        Ok(Ok(socket)) => Ok(socket),
+        Ok(Err(error)) => detours.await.ok_or(error),
+        Err(_still_waiting) => match select(usual, detours).await {
+            Either::Left((Ok(socket), _)) | Either::Right((Some(socket), _)) => Ok(socket),
+            Either::Left((Err(error), detours)) => detours.await.ok_or(error),
+            Either::Right((None, usual)) => usual.await,
+        },
+    }
 }
 
 async fn open_socket(target: &ConnectTarget) -> io::Result<TcpStream> {

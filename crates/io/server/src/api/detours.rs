@@ -120,7 +120,10 @@ impl ClientDetours {
             socket.write_all(&[MARK]).await?;
             SockRef::from(&socket).set_recv_buffer_size(SOCKET_BYTES)?;
             SockRef::from(&socket).set_send_buffer_size(SOCKET_BYTES)?;
-            io::Result::Ok((DescriptorLimit::of_process().admits_client(&socket)?, socket))
+            let is_admitted = DescriptorLimit::of_process().admits_client(&socket)?;
+            // The client's own socket ends here, so it cannot tell that this one has died.
+            kore_client::fail_when_silent(&socket, false)?;
+            io::Result::Ok((is_admitted, socket))
         };
         match timeout(STEP_TIMEOUT, connecting).await {
             Ok(Ok((true, socket))) => Ok((socket, slot)),

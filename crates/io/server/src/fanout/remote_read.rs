@@ -20,7 +20,8 @@ use tokio::time::{Instant, timeout};
 use super::Fanout;
 use super::cursor::{ReadCursor, or_missing};
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer is passed over once it has sent nothing for this long. A page may take far longer.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// It is less than a client waits before it tries another replica.
 const EXPIRED_TIMEOUT: Duration = Duration::from_millis(700);
 /// How long a peer that gave no answer is asked last.
@@ -141,13 +142,13 @@ impl Fanout {
         let client = self.forwarder.client();
         let (mut dropped, mut has_all_answers) = (None, true);
         for peer in self.peers_to_ask(cursor) {
-            match timeout(FETCH_TIMEOUT, client.fetch_from(peer, fetch.clone())).await {
-                Ok(Some(Ok(page))) if is_useful(&page) => return Ok(page),
-                Ok(Some(Err(NotAttempted::Invalid(Invalid::OffsetDropped { asked, first })))) => {
+            match client.fetch_from_until_silent(peer, fetch.clone(), SILENCE_MAX).await {
+                Some(Ok(page)) if is_useful(&page) => return Ok(page),
+                Some(Err(NotAttempted::Invalid(Invalid::OffsetDropped { asked, first }))) => {
                     dropped = dropped.into_iter().chain([(first, asked)]).min();
                 }
-                Ok(Some(_lacks_it_too)) => {}
-                Ok(None) | Err(_) => {
+                Some(_lacks_it_too) => {}
+                None => {
                     has_all_answers &= self.node.view.map().is_silent(peer);
                     self.unresponsive_peers.0.lock().insert(peer, Instant::now());
                 }

@@ -17,7 +17,7 @@ use super::dial::post_accepted_before;
 use super::handshake::{
     self, ConnectionPurpose, DialerInfo, GroupCopy, Hello, HelloResponse, Order,
 };
-use super::{Peers, enable_keepalive, reset_on_close};
+use super::{Peers, reset_on_close};
 use crate::cluster::node_info::NodeInfo;
 use crate::os::clock;
 use crate::security::{Security, describe_change};
@@ -227,7 +227,7 @@ async fn serve_envelopes(
     dialer: DialerInfo,
     peers: &Peers,
 ) -> io::Result<()> {
-    enable_keepalive(&socket, dialer.purpose == ConnectionPurpose::System)?;
+    kore_client::fail_when_silent(socket.tcp(), dialer.purpose == ConnectionPurpose::System)?;
     reset_on_close(&socket, true)?;
     let (epoch, accepted_before) = (peers.fence.epoch, peers.fence.previous(dialer.node));
     let echo = peers.rollback.echo_for(dialer.node);

@@ -7,8 +7,8 @@ use kore_model::NodeId;
 use kore_node::{Epoch, Input, LinkEvent};
 use kore_tls::MaybeTlsStream;
 
+use super::Peers;
 use super::handshake::{self, ConnectionPurpose, DialerInfo, Hello, HelloResponse};
-use super::{Peers, enable_keepalive};
 use crate::{Error, halt};
 
 /// Returns the connection and the epoch of the process at its other end, if that process accepts
@@ -49,7 +49,7 @@ pub async fn dial(
             peers.is_accepted.store(true, Relaxed);
             peers.fence.note_accepted_by(peer);
             peers.fence.accept(peer, epoch).await?;
-            enable_keepalive(&socket, purpose == ConnectionPurpose::System)?;
+            kore_client::fail_when_silent(socket.tcp(), purpose == ConnectionPurpose::System)?;
             return Ok(Some((socket, epoch)));
         }
         HelloResponse::Empty => report(LinkEvent::Refused),

@@ -32,7 +32,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use kore_tls::MaybeTlsStream;
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 
 use self::channel::Channels;
 use self::rollback::RollbackGuard;
@@ -42,10 +42,6 @@ pub use fence::Fence;
 pub use inbound::PeerInbound;
 pub use outbound::PeerOutbox;
 
-/// A connection whose bytes go unacknowledged for this long is dead. Redialling is quicker than
-/// waiting for TCP's own ever rarer retries.
-const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The bound on a connection's unsent bytes. Beyond it, shards' envelopes are dropped, and a system
 /// worker's connection is reset.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
@@ -91,15 +87,4 @@ impl Peers {
 
 fn reset_on_close(socket: &MaybeTlsStream, reset: bool) -> io::Result<()> {
     SockRef::from(socket.tcp()).set_linger(reset.then_some(Duration::ZERO))
-}
-
-/// Makes the socket fail if the other host vanishes. A system worker's connection is probed after a
-/// second, as it is never idle for long. Others wait a minute, as a node may have thousands that
-/// are idle.
-fn enable_keepalive(socket: &MaybeTlsStream, is_system: bool) -> io::Result<()> {
-    let idle = Duration::from_secs(if is_system { 1 } else { 60 });
-    let socket = SockRef::from(socket.tcp());
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle).with_interval(KEEPALIVE_INTERVAL))
 }

@@ -2,17 +2,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use kore_backup::protocol::{NodeRequest, NodeResponse, decode, encode};
 use kore_backup::{Progress, Source, SourceError};
 use kore_client::{BackupConnection, Client, Error};
 use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId, Timestamp};
-use tokio::sync::OnceCell;
 
 use super::metrics::Metrics;
 
@@ -20,10 +20,13 @@ fn wall_clock() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
+/// One attempt to connect. It outlives the request that began it, whose timeout may be shorter.
+type Connection = Shared<BoxFuture<'static, Result<BackupConnection, Error>>>;
+
 /// Sends a backup's requests through a client's credentials.
 pub struct ClientSource {
     client: Client,
-    connections: RefCell<BTreeMap<NodeId, Rc<OnceCell<BackupConnection>>>>,
+    connections: RefCell<BTreeMap<NodeId, Connection>>,
     began: std::time::Instant,
     line: kore_progress::Progress,
     /// When the present stage of copying began, and whether it is that of the events.
@@ -48,6 +51,20 @@ impl ClientSource {
         }
     }
 
+    fn connection(&self, map: &ClusterMap, node: NodeId) -> Connection {
+        let mut connections = self.connections.borrow_mut();
+        let is_usable = |it: &&Connection| {
+            (*it).clone().now_or_never().is_none_or(|it| it.is_ok_and(|it| !it.is_silent()))
+        };
+        if let Some(connection) = connections.get(&node).filter(is_usable) {
+            return connection.clone();
+        }
+        let opening = tokio::spawn(self.client.backup_connection(map, node));
+        let connection = opening.map(|it| it.expect("it is never aborted")).boxed().shared();
+        connections.insert(node, connection.clone());
+        connection
+    }
+
     /// The rate of the present stage, and the time that it has left.
     fn estimate(&self, is_events: bool, done: u64, of: u64, bytes: u64) -> String {
         let since = self.stage.get().filter(|stage| stage.1 == is_events).map(|stage| stage.0);
@@ -68,11 +85,7 @@ impl Source for ClientSource {
         request: NodeRequest,
         timeout: Duration,
     ) -> Result<NodeResponse, SourceError> {
-        let connection = self.connections.borrow_mut().entry(node).or_default().clone();
-        let call = async {
-            let open = || self.client.backup_connection(map, node);
-            connection.get_or_try_init(open).await?.call(encode(&request)).await
-        };
+        let call = async { self.connection(map, node).await?.call(encode(&request)).await };
         match tokio::time::timeout(timeout, call).await {
             Ok(Ok(response)) => decode(&response).ok_or_else(|| {
                 SourceError::Refused(format!("node {node} runs another version of Kore"))

@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use kore_client::{Connector, NodeId};
 use kore_local::{Options, network};
-use kore_model::{Batch, Bottleneck};
-use kore_wire::{ClusterDescription, pb};
+use kore_model::{Batch, Bottleneck, Event, StreamPartition};
+use kore_wire::{ClusterDescription, Push, ReadPosition, Start, TailRequest, TailRole, pb};
 use tonic::transport::Endpoint;
 
-use crate::support::{Kore, TEST_TIMEOUT, key, noise, until};
+use crate::backup_follow::Store;
+use crate::support::command::{command, finish};
+use crate::support::{Kore, STREAM, TEST_TIMEOUT, key, noise, soon, until};
 
 /// Returns `None` once it has run the test in a network of its own.
 async fn in_own_network(test: &str, secure: bool) -> Option<Kore> {
@@ -174,4 +176,77 @@ async fn a_client_commits_at_a_leader_that_only_other_nodes_reach() {
         is_in_time
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_status_and_backups_reach_a_node_that_only_other_nodes_reach() {
+    let test = "the_status_and_backups_reach_a_node_that_only_other_nodes_reach";
+    let Some(kore) = in_own_network(test, false).await else { return };
+    let (store, seed) = (Store::new(), kore.nodes.address(0));
+    for cut in [network::cut_clients, network::refuse_clients] {
+        network::heal(2).and_then(|()| cut(2)).unwrap();
+        let run = |line: &str| finish(&mut command(&format!("{line} --servers {seed}")));
+        until("it is healthy", async || run("cluster status --json").status()["healthy"] == true)
+            .await;
+        run(&format!("backup create {}", store.location())).text();
+    }
+}
+
+#[tokio::test]
+async fn a_continuous_backup_leaves_connections_that_the_network_has_forgotten() {
+    let test = "a_continuous_backup_leaves_connections_that_the_network_has_forgotten";
+    let Some(kore) = in_own_network(test, false).await else { return };
+    let store = Store::new();
+    let _follower = store.follow(&kore, "");
+    store.next_point().await;
+    (0..3).try_for_each(network::forget_client_connections).unwrap();
+    store.next_point().await;
+    store.next_point().await;
+}
+
+#[tokio::test]
+async fn a_tail_at_a_follower_that_has_lost_its_leader_gets_every_event() {
+    let test = "a_tail_at_a_follower_that_has_lost_its_leader_gets_every_event";
+    let Some(kore) = in_own_network(test, false).await else { return };
+    let from = vec![ReadPosition { partition: StreamPartition(0), start: Start::OLDEST }];
+    let (stream, role) = (STREAM.into(), TailRole::Any);
+    let request = TailRequest { stream, stream_id: None, from, decoded: false, role };
+    let pushes = kore.plain(2).await.tail(pb::TailRequest::from(request)).await;
+    let (mut pushes, mut next) = (pushes.unwrap().into_inner(), 0);
+    for end in [1, 2] {
+        kore.client.commit(Batch::new().append(STREAM, kore.event_on(0, end))).await.unwrap();
+        soon(async {
+            while next < end {
+                let push = Push::try_from(pushes.message().await.unwrap().unwrap()).unwrap();
+                assert_eq!(push.stops, []);
+                for page in push.pages {
+                    assert_eq!(std::mem::replace(&mut next, page.next.0), page.first.0);
+                }
+            }
+        })
+        .await;
+        cut_link();
+    }
+}
+
+#[tokio::test]
+async fn an_empty_node_gets_a_large_event_over_a_slow_link() {
+    let test = "an_empty_node_gets_a_large_event_over_a_slow_link";
+    let options = Options { flags: vec!["--log-size=1MiB".into()], ..Kore::options(3) };
+    let Some(mut kore) = in_own_network_with(test, options).await else { return };
+    let event = Event { value: Some(noise(3_000_000).into()), ..kore.event_on(0, "") };
+    kore.client.commit(Batch::new().append(STREAM, event)).await.unwrap();
+    // The log turns over, so the event must come from a peer's files.
+    for _ in 0..100 {
+        kore.client.put(kore.key_on(0, "filler"), noise(100_000)).await.unwrap();
+    }
+    kore.nodes.wipe(2).unwrap();
+    network::limit_downlink(2, 4).unwrap();
+    kore.nodes.restart(2).unwrap();
+    let missing = async || {
+        let status = kore.client.node_status(kore.nodes.address(2)).await.ok()?;
+        Some(status.replicas.iter().map(|it| it.missing_events).sum::<u64>())
+    };
+    until("it has a hole", async || missing().await == Some(1)).await;
+    until("it has the event", async || missing().await == Some(0)).await;
 }
