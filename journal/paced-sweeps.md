@@ -31,6 +31,17 @@ A node with no memory to spare publishes an eighth. Those weights are estimates,
 A follower applies the sweeps of every leader, so a shard does about three allowances in a tick. An iteration that is
 late has only one tick, so a slow leader sweeps less.
 
+## Figures
+
+300,000 timers of 1.8 KB were due in one second, on three nodes of 1,024 MiB that began at about 775. The figures before are
+from four runs of a release build. Those after are from one run of a debug build, on a very busy machine.
+
+| | before | after |
+|---|--:|--:|
+| the longest iteration | up to 5.5 s | 0.9 s |
+| the most memory, in MiB | 1,044 to 1,116 | 804 |
+| puts to another table that failed, of 3,000 | 107 to 760 | 0 |
+
 ## What is still weak
 
 - A leader does not know that a follower is short of memory, or slow to write its events.
