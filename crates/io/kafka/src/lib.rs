@@ -69,6 +69,8 @@ const SESSION_BYTES_MIN: usize = 16 << 20;
 const UNPACKED_BYTES_MAX: usize = 128 << 20;
 /// The largest record batch must fit, or it would wait for ever.
 const UNPACKED_BYTES_MIN: usize = 48 << 20;
+/// What committing a record batch takes besides its events. As much memory again is allowed for that.
+const APPEND_BYTES: usize = 16 << 10;
 
 /// What an operator can choose about a node's Kafka port. The defaults are Kafka's own.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,6 +119,8 @@ pub struct BrokerShared {
     /// The bytes that fetches have read, and keep while they read or wait for more.
     held_pages: FairPool,
     unpack_budget: Semaphore,
+    /// The record batches that are being committed. See [`APPEND_BYTES`].
+    append_slots: Semaphore,
     leader_cache: LeaderCache,
     lagging_followers: LaggingFollowers,
     map_check: MapCheck,
@@ -134,6 +138,9 @@ impl<H: BrokerBackend> Broker<H> {
             held_pages: FairPool::new(memory.responses.limit()),
             unpack_budget: Semaphore::new(
                 memory.pool_bytes(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX),
+            ),
+            append_slots: Semaphore::new(
+                memory.pool_bytes(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX) / APPEND_BYTES,
             ),
             read_queue: ReadQueue::new(memory.requests.clone()),
             config,

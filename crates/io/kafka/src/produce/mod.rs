@@ -218,11 +218,8 @@ impl<H: BrokerBackend> Broker<H> {
             self.backend.retained_offsets(&ticket.topic_partition).start.0 as i64
         });
         let appended = match ticket {
-            // The future is boxed, or every partition that a request names would take its full
-            // size.
             Ok(ticket) => {
-                Box::pin(self.append_in_order(ticket, data.records.unwrap_or_default(), timeout))
-                    .await
+                self.append_in_order(ticket, data.records.unwrap_or_default(), timeout).await
             }
             Err(error) => Err(error),
         };
@@ -270,8 +267,10 @@ impl<H: BrokerBackend> Broker<H> {
             if let Ok(mut expected) = previous.submitted.await
                 && previous.finished.is_empty()
             {
-                pipelined =
-                    Some((self.append(&mut attempt, bytes.clone(), &mut expected).await, expected));
+                pipelined = Some((
+                    self.append_in_turn(&mut attempt, bytes.clone(), &mut expected).await,
+                    expected,
+                ));
             }
             prior = previous.finished.await.unwrap_or(PriorSequence::Unknown);
             // After a timeout, another try would keep the client waiting for too long.
@@ -285,9 +284,21 @@ impl<H: BrokerBackend> Broker<H> {
             }
         }
         attempt.is_pipelined = false;
-        let appended = self.append(&mut attempt, bytes, &mut prior).await;
+        let appended = self.append_in_turn(&mut attempt, bytes, &mut prior).await;
         _ = finished.send(prior);
         appended
+    }
+
+    /// Waits for a slot before it builds the large future, since a request may name thousands of partitions.
+    /// No slot is held while a record batch waits for the one before it, which may need a slot too.
+    async fn append_in_turn(
+        &self,
+        attempt: &mut AppendAttempt<'_>,
+        bytes: Bytes,
+        prior: &mut PriorSequence,
+    ) -> Result<Option<i64>, KafkaError> {
+        let _slot = self.append_slots.acquire().await;
+        Box::pin(self.append(attempt, bytes, prior)).await
     }
 
     /// Commits one record batch. Returns the base offset to report, or `None` for a retry whose

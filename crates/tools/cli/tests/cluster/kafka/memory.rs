@@ -39,6 +39,19 @@ async fn assert_takes_under(mib: u64, kore: &Kore, work: impl Future) {
     assert!(growth < mib, "the node grew by {growth} MiB");
 }
 
+#[tokio::test]
+async fn a_produce_takes_little_memory_for_each_partition_that_it_names() {
+    let (kore, mut wire) = start("1GiB").await;
+    let mut request = produce(0, batch(&events([0])));
+    let named = &mut request.topic_data[0].partition_data;
+    *named = Vec::from_iter((0..30_000).map(|it| named[0].clone().with_index(it % PARTITIONS)));
+    let work = async {
+        let response = wire.call(PRODUCE, &request).await;
+        assert!(response.responses[0].partition_responses.iter().all(|it| it.error_code == 0));
+    };
+    assert_takes_under(150, &kore, work).await;
+}
+
 fn create(topics: usize) -> CreateTopicsRequest {
     let topic = CreatableTopic::default().with_num_partitions(1).with_replication_factor(1);
     let topics = (0..topics).map(|nth| topic.clone().with_name(text(format!("t{nth}"))));
