@@ -10,6 +10,6 @@
 
 **Fix.** Both are an [incapacity](../incapacity.md). The status names a node that alone has no lease, since no group shows it any more.
 
-**Test.** `a_node_with_no_site_lease_leaves_the_lead_to_one_that_has_it` and `a_node_that_does_not_know_the_time_leaves_the_lead_to_one_that_does`, in the simulator.
+**Test.** `a_node_with_no_site_lease_leaves_the_lead_to_one_that_has_it` and `a_node_that_does_not_know_the_time_leaves_the_lead_to_one_that_does`, in the simulator. The second first put the leader in a tie, as the find had. Such a tie now ends by itself, so the test keeps the time from a rebooted node.
 
 **Cost.** When a whole site loses its lease, leaderships move once, to the nodes whose leases end last.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kore_control::{Grantor, GroupId, MetadataChange, SiteLeaseId, SiteLeaseTerms, StandbyChange};
 use kore_health::ProblemCause;
 use kore_model::{Batch, Key, RaftGroupId, Request, RequestId, Response};
-use kore_sim::{CALL_TIMEOUT, FOR_EVER, HostId, Judgement, Shape, TABLE, World};
+use kore_sim::{CALL_TIMEOUT, Delivery, FOR_EVER, HostId, Judgement, Packet, Shape, TABLE, World};
 
 use crate::health::{alter, causes, health};
 use crate::leases::{SECOND, without_ntp};
@@ -46,13 +46,20 @@ fn a_node_with_no_site_lease_leaves_the_lead_to_one_that_has_it() -> Judgement {
 #[test]
 fn a_node_that_does_not_know_the_time_leaves_the_lead_to_one_that_does() -> Judgement {
     let mut world = led_by_a(without_ntp(3, 1))?;
-    world.cluster.network.cut(A, B);
+    // It reboots, and gets all but the heartbeats that would tell it the time.
+    let node = world.cluster[A].node().expect("it has joined");
+    world.cluster.network.intercept(move |Packet { to, envelope, .. }| {
+        if *to == node && envelope.is_heartbeat() { Delivery::Drop } else { Delivery::Pass }
+    });
+    world.cluster.cut_power(A);
     world.run_for(LONG)?;
-    assert!(leads(&world, A));
-    world.cluster.jump_uptime(A, 2 * LONG);
-    world.run_for(LONG)?;
-    assert!(world.cluster[A].process().is_some_and(|it| it.clocks.state.is_in_doubt()));
-    put(&mut world, 0..1)
+    world.cluster.start(A);
+    world.run_for(2 * LONG)?;
+    assert!(world.cluster.status(A).iter().all(|it| !it.on_probation));
+    put(&mut world, 0..1)?;
+    assert!(!leads(&world, A));
+    world.cluster.network.heal();
+    world.expect("A leads again", |world| leads(world, A))
 }
 
 fn led_by_a(shape: Shape) -> Judgement<World> {
