@@ -529,12 +529,13 @@ services = absent
     async fn a_conditional_write_is_repeated_after_a_conflict() {
         let server = S3Server::start().unwrap();
         let store = open_s3_at(&server.url("prefix"), server.variables()).unwrap();
-        let create = async || {
-            store.put_opts(&"a".into(), "bytes".into(), object_store::PutMode::Create.into()).await
-        };
-        server.answer_next(409, "<Error><Code>ConditionalRequestConflict</Code></Error>");
-        create().await.unwrap();
-        assert!(matches!(create().await, Err(object_store::Error::AlreadyExists { .. })));
+        for code in ["ConditionalRequestConflict", "OperationAborted"] {
+            let (path, mode) = (code.into(), object_store::PutMode::Create);
+            let create = async || store.put_opts(&path, "bytes".into(), mode.clone().into()).await;
+            server.answer_next(409, &format!("<Error><Code>{code}</Code></Error>"));
+            create().await.unwrap();
+            assert!(matches!(create().await, Err(object_store::Error::AlreadyExists { .. })));
+        }
     }
 
     #[test]

@@ -76,7 +76,7 @@ pub struct ServeArgs {
     pub kafka_default_partitions: Option<NonZero<u32>>,
     /// Delete a Kafka group that has had no member and no commit for this long, once no event is
     /// past its offsets [default: never]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
     #[serde(with = "humantime_serde")]
     pub kafka_offsets_retention: Option<Duration>,
     /// The client IDs that only KafkaJS uses. Their transactions are not checked for a late EndTxn,
@@ -163,14 +163,14 @@ pub struct ServeArgs {
     #[arg(long, value_name = "FILE", hide = true)]
     pub clock_sync_file: Option<PathBuf>,
     /// Add this to every sync of the log, to try out a slower disk
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
     #[serde(with = "humantime_serde")]
     pub fsync_delay: Option<Duration>,
     /// While this file exists and holds a time, add that to every sync too. For tests
     #[arg(long, value_name = "FILE", hide = true)]
     pub fsync_delay_file: Option<PathBuf>,
     /// Add this to every round trip, to try out a slower network. Give every node the same
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
     #[serde(with = "humantime_serde")]
     pub network_delay: Option<Duration>,
     /// Invite clients to confirm their gets with a follower, which saves a round trip and costs
@@ -182,7 +182,7 @@ pub struct ServeArgs {
     #[arg(long, value_name = "URL", help_heading = TIER)]
     pub tier: Option<String>,
     /// How long events also stay on this node's disk, while that has room [default: 1h]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
     #[arg(help_heading = TIER)]
     #[serde(with = "humantime_serde")]
     pub tier_after: Option<Duration>,
@@ -221,12 +221,12 @@ pub struct ServeArgs {
     #[arg(long, value_name = "N", help_heading = BOOTSTRAP)]
     pub nodes: Option<u32>,
     /// How long a generated request ID is remembered [default: 60s]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
     #[arg(help_heading = BOOTSTRAP)]
     #[serde(with = "humantime_serde")]
     pub id_window: Option<Duration>,
     /// How long a node may be silent before its replicas are made anew elsewhere [default: 5m]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
     #[arg(help_heading = BOOTSTRAP)]
     #[serde(with = "humantime_serde")]
     pub replace_after: Option<Duration>,

@@ -46,7 +46,7 @@ pub struct Run {
     metrics: Option<SocketAddr>,
     /// How long the first site serves with no word from the store or the standby, from 2s to 1h. The
     /// location's first standby sets it [default: 60s]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kore_wire::json::duration::parse)]
     lease: Option<Duration>,
     #[command(flatten)]
     outages: Outages,
