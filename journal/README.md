@@ -234,6 +234,8 @@ Read these five first:
 | [absent-objects](absent-objects.md) | When is an object in a directory absent? | Only if the request has found the marker through the same descriptor, and a listing lacks the name. | Stands. |
 | [discards](discards.md) | When may a node delete a replica that its map has dropped? | Once a majority of the group's replicas attests to its last entry, and misses no event. | Stands. |
 | [retried-changes](retried-changes.md) | How does a late retry of a change of the map apply only once? | It carries the map's version from before its first send, and is refused once its token may be forgotten. | Stands. |
+| [incapacity](incapacity.md) | What if a leader cannot serve, and its followers can? | One type says what a replica lacks. Eligibility matches on it. | Stands. |
+| [paced-sweeps](paced-sweeps.md) | How do rows that expire together stall nothing? | A sweep carries limits that its leader takes from an allowance of the shard. | Stands. |
 
 ## Names
 

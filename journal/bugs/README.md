@@ -841,3 +841,27 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-9512-consumers-stall-at-a-lagging-follower](bug-9512-consumers-stall-at-a-lagging-follower.md) | Kafka's consumers stalled in silence at a full or cut-off follower. | They use only followers that the leader has in step. | Fixed. |
 | [bug-9513-retention-erases-settings-of-compaction](bug-9513-retention-erases-settings-of-compaction.md) | A native change of retention erased an uncompacted topic's settings for compaction. | It rewrites only the policy and the limits. | Fixed. |
 | [bug-9514-librdkafka-hangs-after-a-stop](bug-9514-librdkafka-hangs-after-a-stop.md) | librdkafka's transactional producers hang after a stop of all brokers. | None in Kore: it hangs on Kafka too. The manual names a setting. | The client's own. |
+| [bug-9700-fetch-misses-compacted-keys](bug-9700-fetch-misses-compacted-keys.md) | A fetch of a compacted stream left out live keys. | A reader that stops at an end offset reads on as far as compaction has looked in the pages that it got. | Fixed. |
+| [bug-9701-read-from-a-time-begins-early](bug-9701-read-from-a-time-begins-early.md) | In a compacted stream, a read from a time began before that time. | A look-up by time gives the offset of an event, and never one that compaction has emptied. | Fixed. |
+| [bug-9702-condition-in-words-exports-nothing](bug-9702-condition-in-words-exports-nothing.md) | A condition in SQL's words made an export empty. | In the text of a filter, a path has no second word that begins with a slash. | Fixed. |
+| [bug-9703-long-key-panics-the-command](bug-9703-long-key-panics-the-command.md) | A long event key panicked the command after its commit. | A column is at most 512 characters wide, and a longer cell shifts only its own row. | Fixed. |
+| [bug-9704-http-end-misses-changes](bug-9704-http-end-misses-changes.md) | HTTP's end offset missed acknowledged changes. | A page `from=end` begins at the linearizable end offset. | Fixed. |
+| [bug-9705-once-compacted-stream-needs-one-node](bug-9705-once-compacted-stream-needs-one-node.md) | A healthy cluster needed one particular node for a stream that was once compacted. | A replica compacts as far as a peer has, whatever the settings now are, and counts those events as missing until it has. | Fixed. |
+| [bug-9706-trimmed-compacted-stream-stays-full](bug-9706-trimmed-compacted-stream-stays-full.md) | A compacted stream stayed full after nearly all of it was trimmed. | While a stream is full, a segment that its quota counts whole is cut at the start offset. | Fixed. |
+| [bug-9707-snapshot-of-a-frozen-holder-expires](bug-9707-snapshot-of-a-frozen-holder-expires.md) | A snapshot was called expired while its one holder was frozen. | A snapshot is expired only if each holder says that it lacks it, refuses connections, or has been silent for longer than a lease lasts. | Fixed. |
+| [bug-9708-scan-is-evicted-before-abandoned-ones](bug-9708-scan-is-evicted-before-abandoned-ones.md) | A scan that was being read was evicted before abandoned ones. | A scan renews its snapshot after 250 ms, 1 s, 4 s and so on, and those that have been read for longest go last. | Fixed. |
+| [bug-9709-erasure-omits-snapshots](bug-9709-erasure-omits-snapshots.md) | The page on erasure left out the snapshots of scans. | A deleted value remains in the snapshot of any scan that began earlier, and the manual says so. | Fixed. |
+| [bug-9710-refreshes-of-a-large-map-stop-writes](bug-9710-refreshes-of-a-large-map-stop-writes.md) | Clients that refreshed a large map stopped all writes. | A node encodes each version of the map once, and a shard sends about 1 MiB of maps in one iteration. | Fixed. |
+| [bug-9711-indexed-deletes-stall-all-tables](bug-9711-indexed-deletes-stall-all-tables.md) | One batch of deletes in an indexed table stalled every node. | An index keeps what it parsed from each value of 2 KiB or more, so removing a row parses at most that much. | Fixed. |
+| [bug-9712-timers-stall-all-tables](bug-9712-timers-stall-all-tables.md) | Timers that fired together stalled all tables, and passed the memory limit. | A sweep carries limits in rows and bytes, and a shard's leaders share one allowance for them in each tick. | Fixed. |
+| [bug-9713-many-tables-overload-an-idle-cluster](bug-9713-many-tables-overload-an-idle-cluster.md) | Thousands of small tables overloaded an idle cluster. | A Raft group's sizes and due tables cost time only for the tables that have been lent out for a change since the last count. | Fixed. |
+| [bug-9714-scans-lists-have-no-bound](bug-9714-scans-lists-have-no-bound.md) | A scan's lists were decoded with no bound. | Every request with a list is counted before it is decoded. | Fixed. |
+| [bug-9715-full-node-refuses-small-scans](bug-9715-full-node-refuses-small-scans.md) | A node that refused new data refused to list three rows. | A full node refuses a scan only if that would add to a sort that is already large. | Fixed. |
+| [bug-9716-look-up-page-passes-its-size](bug-9716-look-up-page-passes-its-size.md) | A look-up's page passed its size. | A merged page counts both the key and the routing key of each row. | Fixed. |
+| [bug-9718-produce-passes-the-memory-limit](bug-9718-produce-passes-the-memory-limit.md) | Kafka's producers took nodes past their memory limit. | A record batch takes one of the node's slots before its commit takes any memory. | Fixed. |
+| [bug-9800-operators-broken-link](bug-9800-operators-broken-link.md) | The operator's broken link stopped backups. | A request that only one member can answer looks for a detour by itself. | Fixed. |
+| [bug-9801-leader-with-no-lease-or-time](bug-9801-leader-with-no-lease-or-time.md) | A leader with no lease or no time kept leading. | A leader that can serve nothing hands over to a replica that can, and is given no leadership. | Fixed. |
+| [bug-9802-backup-keeps-dead-connections](bug-9802-backup-keeps-dead-connections.md) | `follow` and the standby kept dead connections. | A gRPC connection fails once its bytes have gone unacknowledged for three seconds, and a backup leaves one that owes a response for two. | Fixed. |
+| [bug-9803-backfill-on-a-slow-link](bug-9803-backfill-on-a-slow-link.md) | Backfill never ended on a slow link. | A read from another replica ends only after three seconds in which no data has come. | Fixed. |
+| [bug-9806-look-up-does-not-wait](bug-9806-look-up-does-not-wait.md) | A look-up did not wait for a build. | A look-up is retried outside the retry budget while its index is being built. | Fixed. |
+| [bug-9807-tail-stalls-at-a-follower](bug-9807-tail-stalls-at-a-follower.md) | An HTTP tail stalled in silence at a follower. | While a tail that relies on one node is quiet, that node checks that its replica still has what the leader has. | Fixed. |
