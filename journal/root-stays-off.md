@@ -26,3 +26,8 @@ A new disk has no record. It takes such a hash only if no other user has `admin:
 
 A release before 0.4.0 takes the new file for malformed, so certificates are renewed with the new command only after the upgrade.
 An old copy of a disk has the old record.
+
+## Wrong guesses
+
+An independent test of the fix found two. A node that had lost its log judged by its founding map, which has no users, so it now waits for a confirmed map: see `root_stays_off_at_a_node_that_has_lost_its_log`.
+And only a running node sees that the file is gone: [bug 9618](bugs/bug-9618-root-returns-at-a-stopped-node.md).

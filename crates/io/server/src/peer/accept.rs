@@ -71,7 +71,7 @@ pub async fn serve(
     hello: Hello,
     local: LocalNode<'_>,
 ) -> io::Result<()> {
-    if let (Hello::Envelopes(dialer), None) = (&hello, local.saved_map) {
+    if let (Hello::Envelopes(dialer), None) = (&hello, local.peers) {
         local.callers.note_member(dialer.address.clone());
     }
     let from = socket.tcp().peer_addr()?;

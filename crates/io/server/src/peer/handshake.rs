@@ -174,13 +174,28 @@ pub async fn ask_version(
     }
 }
 
-/// Whether a node runs at the address, with an earlier version of the protocol. Only an answer or a
-/// refused connection says so. After any other failure it is `None`.
-pub async fn runs_earlier_release(security: &Security, address: &str) -> Option<bool> {
+/// What a node that waits for an upgrade finds at an address.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occupant {
+    Itself,
+    EarlierRelease,
+    /// A node of this release or a later one has answered, or the connection was refused.
+    NoEarlierRelease,
+    Unknown,
+}
+
+pub async fn find_occupant(security: &Security, address: &str, own: DiskId) -> Occupant {
     match dial(security, address, &Hello::GetNodeInfo).await {
-        Ok(_) => Some(false),
-        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Some(false),
-        Err(error) => error.downcast().ok().map(|OtherVersion(theirs)| theirs < version()),
+        Ok((_, HelloResponse::NodeInfo(info))) if info.disk == own => Occupant::Itself,
+        Ok(_) => Occupant::NoEarlierRelease,
+        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+            Occupant::NoEarlierRelease
+        }
+        Err(error) => match error.downcast() {
+            Ok(OtherVersion(theirs)) if theirs < version() => Occupant::EarlierRelease,
+            Ok(_) => Occupant::NoEarlierRelease,
+            Err(_) => Occupant::Unknown,
+        },
     }
 }
 

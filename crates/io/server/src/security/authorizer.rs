@@ -100,7 +100,13 @@ impl Authorizer {
         let (user, hash) = (token.user(), token.hash());
         let identity = match user {
             None => None,
-            Some(ROOT) => secured.is_root(&hash).then_some(CallerIdentity::Root(hash)),
+            Some(ROOT) => {
+                if secured.root.is_undecided() {
+                    self.await_current_users(secured).await?;
+                    _ = self.security.reload_root(secured);
+                }
+                secured.is_root(&hash).then_some(CallerIdentity::Root(hash))
+            }
             Some(name) => self.find_user(secured, name, hash).await?,
         };
         let Some(identity) = identity else {
@@ -111,6 +117,17 @@ impl Authorizer {
         Ok(Principal::new(identity, from, protocol))
     }
 
+    async fn await_current_users(&self, secured: &SecuredState) -> Result<(), NotAttempted> {
+        let deadline = Instant::now() + CURRENT_USERS_TIMEOUT;
+        loop {
+            let revised = self.security.next_revision();
+            if secured.has_current_users() {
+                return Ok(());
+            }
+            timeout_at(deadline, revised).await.map_err(|_| OUT_OF_TOUCH)?;
+        }
+    }
+
     /// Looks the token up, and waits briefly in case it is new. A wrong token takes equally long
     /// whether or not its user exists, so timing does not reveal the users' names.
     async fn find_user(
@@ -119,14 +136,7 @@ impl Authorizer {
         name: &str,
         token: TokenHash,
     ) -> Result<Option<CallerIdentity>, NotAttempted> {
-        let deadline = Instant::now() + CURRENT_USERS_TIMEOUT;
-        loop {
-            let revised = self.security.next_revision();
-            if secured.has_current_users() {
-                break;
-            }
-            timeout_at(deadline, revised).await.map_err(|_| OUT_OF_TOUCH)?;
-        }
+        self.await_current_users(secured).await?;
         let (mut map, deadline) = (self.view.map(), Instant::now() + NEW_TOKEN_TIMEOUT);
         while !map.users.get(name).is_some_and(|user| user.has_token(&token)) {
             match timeout_at(deadline, self.view.map_after(map.version)).await {

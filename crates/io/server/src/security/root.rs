@@ -6,6 +6,7 @@
 
 use std::io::ErrorKind::{IsADirectory, NotFound};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
@@ -29,6 +30,8 @@ pub struct Root {
     disk: Arc<dyn Disk>,
     view: OnceLock<Arc<LocalView>>,
     token: ArcSwapOption<TokenHash>,
+    /// Whether the file has a hash that may count, once the node knows the users.
+    is_undecided: AtomicBool,
     /// Whether root was on when the file could last be read, and whether the disk has the mark.
     was_on: Mutex<(bool, bool)>,
 }
@@ -53,15 +56,25 @@ impl Root {
     pub fn open(certs: &Path, disk: Arc<dyn Disk>) -> Result<Self, crate::Error> {
         RootFile::read(certs)?;
         let is_marked = identity::has_root(&*disk)?;
-        let (view, token) = Default::default();
-        let root =
-            Self { certs: certs.into(), disk, view, token, was_on: (is_marked, is_marked).into() };
+        let (view, token, is_undecided) = Default::default();
+        let root = Self {
+            certs: certs.into(),
+            disk,
+            view,
+            token,
+            is_undecided,
+            was_on: (is_marked, is_marked).into(),
+        };
         _ = root.reload();
         Ok(root)
     }
 
     pub fn token(&self) -> Option<TokenHash> {
         self.token.load().as_deref().copied()
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        self.is_undecided.load(Relaxed)
     }
 
     pub fn set_view(&self, view: Arc<LocalView>) {
@@ -73,13 +86,17 @@ impl Root {
     pub fn reload(&self) -> Result<(), String> {
         let (was_on, is_marked) = &mut *self.was_on.lock();
         let file = RootFile::read(&self.certs).inspect_err(|_| self.token.store(None));
+        let is_only_admin = self.is_only_admin();
+        let is_issued = matches!(file, Ok(RootFile::OnUnlessOff(_)));
         let (token, refusal) = match file.map_err(|error| error.to_string())? {
             // The whole directory is away, which is no word about root.
             RootFile::Off if !self.certs.join(NODE_CERTIFICATE).exists() => return Ok(()),
             RootFile::Off => (None, None),
             RootFile::On(token) => (Some(token), None),
-            RootFile::OnUnlessOff(token) if *was_on || self.is_only_admin() => (Some(token), None),
-            RootFile::OnUnlessOff(_) => (None, self.view.get().and(Some(STAYS_OFF.to_owned()))),
+            RootFile::OnUnlessOff(token) if *was_on || is_only_admin == Some(true) => {
+                (Some(token), None)
+            }
+            RootFile::OnUnlessOff(_) => (None, is_only_admin.and(Some(STAYS_OFF.to_owned()))),
         };
         *was_on = token.is_some();
         // A node must run on a full disk. The next call tries again.
@@ -87,14 +104,15 @@ impl Root {
             *is_marked = *was_on;
         }
         self.token.store(token.map(Arc::new));
+        self.is_undecided.store(is_issued && token.is_none() && is_only_admin.is_none(), Relaxed);
         refusal.map_or(Ok(()), Err)
     }
 
     /// Root cannot have been turned off, if nobody else could then run the cluster.
-    fn is_only_admin(&self) -> bool {
-        self.view.get().map(|it| it.map()).is_some_and(|map| {
-            !map.users.iter().any(|(_, user)| user.allows(Permission::cluster(Right::Admin)))
-        })
+    /// Only a map that the control group has confirmed can tell, since the node may have lost its log.
+    fn is_only_admin(&self) -> Option<bool> {
+        let map = self.view.get().filter(|it| it.map_current_as_of().is_some())?.map();
+        Some(!map.users.iter().any(|(_, user)| user.allows(Permission::cluster(Right::Admin))))
     }
 }
 

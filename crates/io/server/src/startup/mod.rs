@@ -189,8 +189,7 @@ fn start(options: &ServerConfig, runtimes: &Runtimes) -> Result<Arc<Node>, Error
                 &membership.map,
             ));
             checked.map_err(Error::IdentityMismatch)?;
-            let me = listener.node_info();
-            runtimes.peers.block_on(version::mark(&*disk, &mut membership, &me, &security))?;
+            runtimes.peers.block_on(version::mark(&*disk, &mut membership, &listener))?;
             Wal::claim(&*disk, membership.map.cluster.0)?;
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }

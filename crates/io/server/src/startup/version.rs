@@ -4,7 +4,7 @@
 //! - The mark is synced before anything else is written, so no earlier release meets a newer record.
 //! - It is not made while a peer runs an earlier release. The two cannot talk, so an operator who
 //!   restarts one node at a time would be left with a node that can neither serve nor go back.
-//!   Silence shows no stop, so most members must answer or refuse the connection.
+//!   Silence shows no stop, so some other member must answer or refuse the connection.
 //!   A node that has the order to switch asks nobody. A peer that has missed the order, or a silent
 //!   address, would hold up the whole cluster.
 
@@ -20,10 +20,9 @@ use tracing::{info, warn};
 
 use super::identity::{ClusterMembership, Identity};
 use crate::Error;
-use crate::cluster::node_info::NodeInfo;
+use crate::listener::native::NativeListener;
 use crate::os::restart;
-use crate::peer::handshake;
-use crate::security::Security;
+use crate::peer::handshake::{self, Occupant};
 
 const POLL: Duration = Duration::from_secs(1);
 /// Clients wait while the nodes switch. Each round dials every peer.
@@ -40,16 +39,15 @@ pub fn check(mark: ClusterVersion) -> Result<(), Error> {
 pub async fn mark(
     disk: &dyn Disk,
     membership: &mut ClusterMembership,
-    me: &NodeInfo,
-    security: &Security,
+    listener: &NativeListener,
 ) -> Result<(), Error> {
     let (from, to) = (membership.min_version, ClusterVersion::latest());
     if from == to {
         return Ok(());
     }
-    let mut warned_at = Instant::now();
+    let (mut warned_at, mut seen) = (Instant::now(), BTreeSet::new());
     while !restart::has_switched_by_order()
-        && let Err(why) = check_peers(membership, me, security).await
+        && let Err(why) = check_peers(membership, listener, &mut seen).await
     {
         if warned_at.elapsed() > POLL {
             warned_at = Instant::now();
@@ -69,35 +67,44 @@ pub async fn mark(
     Ok(())
 }
 
-/// Fails with the reason, unless the earlier release is known to have stopped.
+/// Fails with the reason, unless some address shows that the earlier release has stopped. Only those count at which
+/// it has been `seen`, if there are any. No majority is asked for, since the map is that of the node's joining.
 async fn check_peers(
     membership: &ClusterMembership,
-    me: &NodeInfo,
-    security: &Security,
+    listener: &NativeListener,
+    seen: &mut BTreeSet<String>,
 ) -> Result<(), String> {
+    let me = listener.node_info();
     let others = membership.map.nodes().filter(|&(id, _)| id != membership.node);
-    let others = Vec::from_iter(others.map(|(_, member)| &member.address));
-    let ask = async |address| (address, handshake::runs_earlier_release(security, address).await);
-    let peers = BTreeSet::from_iter(others.iter().copied().chain(&me.seeds).map(String::as_str));
+    let others = others.map(|(_, member)| member.address.clone());
+    let mut peers = BTreeSet::from_iter(others.chain(me.seeds).chain(listener.callers.members()));
+    peers.remove(&me.address);
+    let ask = async |address: String| {
+        (handshake::find_occupant(&listener.security, &address, me.disk).await, address)
+    };
     let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
-    let mut stopped = BTreeSet::new();
-    while let Some((address, runs)) = answers.next().await {
-        match runs {
-            Some(true) => {
-                return Err(format!(
+    let (mut has_stopped, mut has_silent) = (false, false);
+    while let Some((occupant, address)) = answers.next().await {
+        match occupant {
+            Occupant::EarlierRelease => {
+                let why = format!(
                     "the node at {address} runs an earlier release. Run `kore cluster upgrade`, or \
                      stop all nodes"
-                ));
+                );
+                seen.insert(address);
+                return Err(why);
             }
-            Some(false) => _ = stopped.insert(address),
-            None => {}
+            Occupant::NoEarlierRelease => has_stopped |= seen.is_empty() || seen.contains(&address),
+            Occupant::Unknown => has_silent = true,
+            Occupant::Itself => {}
         }
     }
-    // If all addresses have changed, only the seeds can tell. One of them may be this node.
-    let members = 1 + others.iter().filter(|it| stopped.contains(it.as_str())).count();
-    let seeds = me.seeds.iter().filter(|it| stopped.contains(it.as_str())).count();
-    match 2 * members > 1 + others.len() || 2 * seeds > me.seeds.len().max(2) {
-        true => Ok(()),
-        false => Err("most members are silent, and may still run an earlier release".into()),
+    match has_silent && !has_stopped {
+        true => {
+            Err("the other members are silent, and may still run an earlier release. If they have \
+                     moved, name one in --seeds"
+                .into())
+        }
+        false => Ok(()),
     }
 }

@@ -394,6 +394,24 @@ async fn a_node_ignores_sigpipe_throughout_a_switch() {
 }
 
 #[tokio::test]
+async fn a_founder_that_knows_only_silent_addresses_starts_once_a_later_member_has() {
+    let mut kore = Kore::start_installed(Kore::options(3)).await;
+    let seed = format!("--seeds={}", kore.nodes.address(0));
+    kore.nodes.options_mut().flags.push(seed);
+    kore.nodes.options_mut().binary = BINARY.into();
+    let later = kore.nodes.add().unwrap();
+    kore.settle().await;
+    kore.nodes.freeze(1);
+    kore.nodes.freeze(2);
+    kore.nodes.kill(later);
+    kore.nodes.options_mut().binary = kore.release(1);
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.restart(later).unwrap();
+    until("both have gone on", async || count_in_logs(&kore, "marked the data") == [1, 0, 0, 1])
+        .await;
+}
+
+#[tokio::test]
 async fn an_early_node_whose_peers_are_silent_can_still_go_back() {
     let mut kore = Kore::start_installed(Kore::options(3)).await;
     kore.install(0, &kore.release(1));

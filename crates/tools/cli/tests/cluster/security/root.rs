@@ -85,3 +85,40 @@ async fn root_stays_on_while_the_whole_directory_is_away() {
     until("it has noticed", async || log().contains("keeping the certificates")).await;
     kore.run("user list").text();
 }
+
+/// Three nodes with another admin, whose first has had root turned off and its certificate renewed.
+async fn is_root_back(is_stopped_first: bool) -> bool {
+    let mut kore = Kore::secured(3).await;
+    let own = kore.nodes.node_certs_dir(0);
+    let admin = kore.create_user("admin", "admin:cluster").await;
+    let only_first = format!("table list --servers {}", kore.nodes.address(0));
+    if is_stopped_first {
+        kore.nodes.stop(0);
+    }
+    fs::remove_file(own.join("root.hash")).unwrap();
+    if !is_stopped_first {
+        until("root is off", async || kore.run(&only_first).stderr.contains("revoked")).await;
+        kore.nodes.stop(0);
+        let lost = ["wal", "checkpoints"].map(|it| kore.nodes.data_dir(0).join(it));
+        lost.iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    }
+    renew(&kore, &own);
+    restart(&mut kore);
+    let logs_in = async |token: &str| {
+        let mut socket = kore.tls(kore.nodes.address(0)).await;
+        kore_wire::login::log_in(&mut socket, Some(&token.into())).await.unwrap().is_ok()
+    };
+    until("it serves users", async || logs_in(admin.expose()).await).await;
+    logs_in(fs::read_to_string(kore.nodes.root_token_file()).unwrap().trim()).await
+}
+
+#[tokio::test]
+async fn root_stays_off_at_a_node_that_has_lost_its_log() {
+    assert!(!is_root_back(false).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 9618")]
+async fn root_stays_off_at_a_node_that_was_stopped_while_it_was_turned_off() {
+    assert!(!is_root_back(true).await, "known issue 9618");
+}
