@@ -11,4 +11,4 @@
 - **Limit.** The fault suite's cut loses no name and no size. The other rig and the direct tests do.
 
 Two rules of the check failed on starved machines, with no fault in Kore. `quota-ignored` counted bytes that a tier had taken away, and now counts only a quick writer's there.
-`follow-fails` waited for a first base while probes kept dropping streams, and now holds them back after 30 s.
+`follow-fails` waited for a first base while probes kept dropping streams, and for a while held them back after 30 s. That hid an open bug, so it was taken out again.

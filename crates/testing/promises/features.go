@@ -156,12 +156,6 @@ func (m *Nemesis) beginFollowing() {
 	m.follow()
 	verifies := func() bool { _, ok := m.rig.cli(serveLimit, "backup", "verify", followStore, "--at=latest"); return ok }
 	hasBase := until(serveLimit, verifies)
-	if !hasBase {
-		// Each stream that comes or goes makes a base begin again, and on a busy machine none ends between two.
-		m.keepsNames.Store(true)
-		hasBase = until(healthLimit, verifies)
-		m.keepsNames.Store(false)
-	}
 	if !m.h.expect("follow-fails", hasBase, "there is no first base: %s", m.follower.said()) {
 		panic(giveUp{})
 	}

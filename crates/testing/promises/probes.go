@@ -36,9 +36,6 @@ func (l *Load) beginProbes() {
 
 // withStream gives the probe a new stream, and drops that afterwards.
 func (l *Load) withStream(partitions uint32, settings *pb.TopicConfigs, probe func(stream string)) {
-	if l.keepsNames.Load() {
-		return
-	}
 	create := &pb.AlterClusterRequest_CreateStream{Name: "probe-" + padding(8), Partitions: proto.Uint32(partitions), Configs: settings}
 	isDone, last := l.alter(l.writing, &pb.AlterClusterRequest{Change: &pb.AlterClusterRequest_CreateStream_{CreateStream: create}})
 	if l.h.expect("map-change", last.GetNotAttempted().GetInvalid() == nil, "%v got %v", create, last); isDone {
