@@ -1,7 +1,7 @@
 //! The form of a row's key in an index's entry. Its bytes sort by the key, and then by the routing key,
 //! whereas a stored key begins with its routing key.
 //!
-//! A zero in the key is followed by [`ZERO`], and a routing key comes after a zero and [`ROUTED`].
+//! A zero in the key is followed by `ZERO`, and a routing key comes after a zero and `ROUTED`.
 
 use std::borrow::Cow;
 
@@ -22,7 +22,7 @@ pub fn write(stored: &[u8], entry: &mut Vec<u8>) {
     }
 }
 
-/// The stored key that [`write`] was given.
+/// The stored key that [`write()`] was given.
 pub fn stored(written: &[u8]) -> Cow<'_, [u8]> {
     if !written.contains(&0) {
         return qualify(None, written).map_or(written.into(), |it| Vec::from(it).into());

@@ -431,12 +431,13 @@ impl Cases<'_> {
         }
         self.fails(commit(batch("late")), json!({"kind": "aborted", "reason": "cancelled"}))
             .await?;
-        // A batch from before the ID's time to keep may have committed, unless a commit is still known.
+        // A batch from before the ID's time to keep may have committed. What is stored is of a later use of the name.
         let old = |name| json!({"op": "cancel", "id": sent(name, now_ms - 700_000)});
-        self.fails(old("late"), json!({"kind": "unknown", "reason": "too_old"})).await?;
+        for name in ["late", "paid"] {
+            self.fails(old(name), json!({"kind": "unknown", "reason": "too_old"})).await?;
+        }
         let undated = json!({"op": "cancel", "id": {"chosen": "undated", "keep_ms": 600_000}});
-        self.fails(undated, json!({"reason": "malformed"})).await?;
-        self.driver.ok::<Receipt>(op(old("paid"))?).await.map(drop)
+        self.fails(undated, json!({"reason": "malformed"})).await
     }
 
     /// The values are large enough that each partition has several pages.

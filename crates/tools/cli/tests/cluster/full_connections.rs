@@ -47,11 +47,17 @@ async fn take_all_slots(secure: bool) {
         }
     }
     let mut taken = Vec::new();
-    for user in &users {
-        while let Some(connection) = connect(&kore, user).await {
-            taken.push(connection);
+    // A connection of the test's set-up may hold a slot at the first refusal, and give it back later.
+    until("no slot comes free any more", async || {
+        let before = taken.len();
+        for user in &users {
+            while let Some(connection) = connect(&kore, user).await {
+                taken.push(connection);
+            }
         }
-    }
+        taken.len() == before
+    })
+    .await;
     assert!(taken.len() > 1000, "only {} connections were served", taken.len());
     assert_full_but_answers(&kore, "the memory limit").await;
 }

@@ -21,7 +21,11 @@ fn renew(kore: &Kore, own: &Path) {
 }
 
 async fn await_root(kore: &Kore, is_on: bool) {
-    until("root has changed", async || (kore.run("user list").code == 0) == is_on).await;
+    until("root has changed", async || {
+        let done = kore.run("user list");
+        if is_on { done.code == 0 } else { done.stderr.contains("revoked") }
+    })
+    .await;
 }
 
 async fn await_refused_hash(kore: &Kore, node: usize, times: usize) {
