@@ -754,7 +754,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-9311-dead-member-outlives-its-session](bug-9311-dead-member-outlives-its-session.md) | After a failover, a dead member outlived its session. | A session counts from the start of the coordinator's term, even if the groups are loaded later. | Fixed. |
 | [bug-9600-sigpipe-in-a-switch](bug-9600-sigpipe-in-a-switch.md) | An upgrade killed nodes with SIGPIPE. | A node calls `execve` itself, and so ignores SIGPIPE throughout. | Fixed. |
 | [bug-9601-log-ends-or-hangs-a-node](bug-9601-log-ends-or-hangs-a-node.md) | A full log ended every node, and a stalled one hung it. | Log lines pass through a bounded queue to a thread that ignores errors. | Fixed. |
-| [bug-9602-silence-marks-the-directory](bug-9602-silence-marks-the-directory.md) | A node that waited for an upgrade took silence for a stop. | A directory is marked only once most members have answered, or refused the connection. | Fixed. |
+| [bug-9602-silence-marks-the-directory](bug-9602-silence-marks-the-directory.md) | A node that waited for an upgrade took silence for a stop. | A directory is marked only once another member has answered, or refused the connection. | Fixed. |
 | [bug-9603-check-passes-a-taken-port](bug-9603-check-passes-a-taken-port.md) | An upgrade's check passed a taken port and a bad audit directory. | The running node tells the check which ports are its own. | Fixed. |
 | [bug-9604-renewal-turns-root-on](bug-9604-renewal-turns-root-on.md) | Renewing a certificate turned root on again. | A hash from `kore certs issue` only keeps root on. | Fixed. |
 | [bug-9605-secret-empties-every-pod](bug-9605-secret-empties-every-pod.md) | Changing one secret turned root off in every pod. | Each file has its own mount, and a directory that is wholly away says nothing about root. | Fixed. |
@@ -865,3 +865,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-9803-backfill-on-a-slow-link](bug-9803-backfill-on-a-slow-link.md) | Backfill never ended on a slow link. | A read from another replica ends only after three seconds in which no data has come. | Fixed. |
 | [bug-9806-look-up-does-not-wait](bug-9806-look-up-does-not-wait.md) | A look-up did not wait for a build. | A look-up is retried outside the retry budget while its index is being built. | Fixed. |
 | [bug-9807-tail-stalls-at-a-follower](bug-9807-tail-stalls-at-a-follower.md) | An HTTP tail stalled in silence at a follower. | While a tail that relies on one node is quiet, that node checks that its replica still has what the leader has. | Fixed. |
+| [bug-9618-root-returns-at-a-stopped-node](bug-9618-root-returns-at-a-stopped-node.md) | Root stays on at a node that was stopped while it was turned off. | Open: only a running node sees that its `root.hash` is gone. | Open. |

@@ -55,3 +55,5 @@ Each entry records what was run or read, on which commit, and what it found. The
 | [forty-machines-old-and-new](forty-machines-old-and-new.md) | Were the hosts worse, or the build? | The hosts. But searches for detours made an overloaded cluster collapse, until they were rationed. | Measurements. |
 | [timing-of-0.3.0](timing-of-0.3.0.md) | How fast is release 0.3.0, at the main job and at other traffic? | 116,000 updates a second passed on a quiet host, and 98,000 on a busy one. Other traffic is mostly faster than before. | Measurements. |
 | [promises-with-queries](promises-with-queries.md) | Do the promises hold with queries, held calls and detours? | Every run on real processes passed. Six simulated seeds still fail, and one of them may be a loss. | A record. |
+| [fixes-of-0.4.0](fixes-of-0.4.0.md) | What did independent tests find in 0.3.0, and in its fixes? | 27 bugs, and then 21 in the fixes. | Some are open. |
+| [tests-changed-for-0.4.0](tests-changed-for-0.4.0.md) | Are the changed tests as strict? | Most are. Fifteen are still looser. | To be mended. |
