@@ -162,7 +162,10 @@ impl Members {
                 Self::Incremental(members) => members.leave(&member, instance.as_ref(), cx)?,
             },
             GroupRequest::CommitOffsets { identity, offsets, .. } => {
-                let refused = self.commit_offsets(self.named(identity), offsets, cx)?;
+                // A member that has left keeps its ID too, and must not reset its successor's offsets.
+                let identity =
+                    identity.filter(|it| it.claims_membership() || self.has_had_members(cx));
+                let refused = self.commit_offsets(identity, offsets, cx)?;
                 if !refused.is_empty() {
                     cx.reply(
                         caller,
@@ -221,8 +224,13 @@ impl Members {
         }
     }
 
-    /// As in Kafka, a negative generation names no member if the group is empty. Otherwise it may be a member's
-    /// that has lost its partitions.
+    /// The last member to go starts a generation, and the group's row keeps that.
+    fn has_had_members(&self, cx: &GroupContext) -> bool {
+        !self.is_empty() || cx.metadata.generation > Generation(0)
+    }
+
+    /// In a transaction, a negative generation names no member if the group is empty. Otherwise it may be a
+    /// member's that has lost its partitions.
     fn named(&self, identity: Option<MemberIdentity>) -> Option<MemberIdentity> {
         identity.filter(|it| it.claims_membership() || !self.is_empty())
     }
@@ -297,8 +305,7 @@ impl Members {
         accepts_unnamed: bool,
         cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
-        // The last member to go starts a generation, and the group's row keeps that.
-        let has_had_members = !self.is_empty() || cx.metadata.generation > Generation(0);
+        let has_had_members = self.has_had_members(cx);
         let has_native_members = matches!(self, Self::Native(_)) && !self.is_empty();
         match identity.map(|it| self.check_offset_commit(&it, partitions, cx)) {
             None if has_native_members || (has_had_members && !accepts_unnamed) => {

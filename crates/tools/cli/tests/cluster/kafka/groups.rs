@@ -213,7 +213,7 @@ async fn a_negative_offset_hides_no_lag() {
 
 /// With KIP-848, a consumer that assigns itself partitions has a member ID too.
 #[tokio::test]
-async fn a_member_id_with_a_negative_generation_commits_only_in_an_empty_group() {
+async fn a_member_id_with_a_negative_generation_commits_only_if_none_has_joined() {
     let kore = Kore::start(1).await;
     let mut member = Member::new(&kore, 3).await;
     let mut self_assigned = Member { id: text("own"), ..Member::new(&kore, 3).await };
@@ -221,6 +221,10 @@ async fn a_member_id_with_a_negative_generation_commits_only_in_an_empty_group()
     assert_eq!((self_assigned.commit(5).await, member.committed().await), (Ok(()), 5));
     member.join().await.unwrap();
     assert_eq!(self_assigned.commit(6).await, Err(Code::UnknownMemberId));
+    self_assigned.id = member.id.clone();
+    member.leave().await.unwrap();
+    let late = self_assigned.commit(1).await;
+    assert_eq!((late, member.committed().await), (Err(Code::UnknownMemberId), 5));
 }
 
 /// aiokafka reads no other error, and takes a missing partition to have no offset.
