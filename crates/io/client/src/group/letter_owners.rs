@@ -26,7 +26,7 @@ pub(super) struct LetterOwners {
     pub starts: Offsets,
     pub ends: Offsets,
     /// Where each group's letters are, in order.
-    by_owner: BTreeMap<Name, Vec<Place>>,
+    pub by_owner: BTreeMap<Name, Vec<Place>>,
 }
 
 impl Client {

@@ -6,14 +6,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kore_model::group::GroupError;
 use kore_model::{Append, Batch, Event, Invalid, Name, NotAttempted, limits};
 use kore_records::Record;
-use kore_wire::{Fetch, Start};
+use kore_wire::{Fetch, NativeGroupRequest, Start};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use super::consumer::is_transient;
-use super::letter_owners::{Offsets, Place};
+use super::letter_owners::{LetterOwners, Offsets, Place};
 use super::{Consumer, DeadLetter};
 use crate::{Client, ConsumerRecord, Error};
 
@@ -26,6 +27,8 @@ const CLOCK_SKEW_MAX: Duration = Duration::from_secs(1);
 /// One replay, once it has joined its group.
 struct Replay<'a> {
     client: &'a Client,
+    /// The member that found what is due. Once that is removed, another replay may take those letters.
+    member: Name,
     target: Name,
     /// Its letters, in order. It passes all others.
     due: Vec<Place>,
@@ -44,7 +47,7 @@ impl Client {
     /// letters of several groups: use [`Self::replay_dead_letters_of`].
     ///
     /// A letter whose original is lost holds up no other. The replay passes it, and fails at the end.
-    /// It also fails once nothing has committed for the client's timeout.
+    /// It also fails once nothing has committed for the client's timeout, or it loses its place in the group.
     pub async fn replay_dead_letters(
         &self,
         group: Name,
@@ -55,7 +58,8 @@ impl Client {
     }
 
     /// Like [`Self::replay_dead_letters`], but only for the letters of the group `owner`, if there is
-    /// one. If the stream has others too, the progress is kept in the group `GROUP.OWNER`.
+    /// one. Once the stream has others too, the progress is kept in the group `GROUP.OWNER`, and `group`
+    /// stands at the first letter that its owner has not replayed.
     pub async fn replay_dead_letters_of(
         &self,
         owner: Option<Name>,
@@ -64,37 +68,78 @@ impl Client {
         target: Name,
     ) -> Result<u64, Error> {
         self.stream(&target).await?;
-        // A static member does not wait for a replay that was killed, and fences one that still runs.
-        let join = |group: &Name| {
-            self.consumer(group.clone(), dead_letters.clone())
-                .name("replay")
-                .instance("replay")
-                .join()
-        };
-        let mut consumer = join(&group).await?;
+        let mut consumer = self.join_as_replay(&group, &dead_letters).await?;
         let replaying = async {
             let mut letters = self.letter_owners(&dead_letters).await?;
             let owner = letters.choose_owner(owner)?;
-            let own_group = Name::from(format!("{group}.{owner}"));
-            if letters.is_shared() {
-                _ = std::mem::replace(&mut consumer, join(&own_group).await?).leave().await;
+            let own_group = own_group_of(&group, &owner);
+            let uses_own = letters.is_shared() || self.has_group(&own_group, &owner).await?;
+            if uses_own {
+                let own = self.join_as_replay(&own_group, &dead_letters).await?;
+                _ = std::mem::replace(&mut consumer, own).leave().await;
+                // This fences any replay that found no such group. Every later one finds it.
+                _ = self.join_as_replay(&group, &dead_letters).await?.leave().await;
+                advance(&mut consumer, self.offsets_in(&group, &dead_letters).await?).await?;
             }
-            // Either group may have replayed some, since a stream can become shared, and be trimmed.
+            let done = self.offsets_in(&consumer.config.group, &dead_letters).await?;
             let mut due = letters.take_of(&owner);
-            let may_exist = !owner.is_empty() && own_group.len() <= limits::NAME_BYTES;
-            for group in [&group].into_iter().chain(may_exist.then_some(&own_group)) {
-                let done = self.offsets_in(group, &dead_letters).await?;
-                due.retain(|(partition, offset)| done.get(partition).is_none_or(|it| it <= offset));
+            due.retain(|place| is_due(place, &done));
+            let (ends, lost) = (letters.ends.clone(), BTreeSet::new());
+            let member = consumer.member().clone();
+            let replay = Replay { client: self, member, target, due, ends, lost };
+            let count = replay.run(&mut consumer, letters.starts.clone()).await?;
+            if uses_own && let Err(error) = self.pass_replayed(&group, &dead_letters, letters).await
+            {
+                warn!(%group, %error, "the group could not pass the replayed letters");
             }
-            let (ends, lost) = (letters.ends, BTreeSet::new());
-            Replay { client: self, target, due, ends, lost }
-                .run(&mut consumer, letters.starts)
-                .await
+            Ok(count)
         };
         let replayed = replaying.await;
         // If this fails, the member's session times out.
         _ = consumer.leave().await;
         replayed
+    }
+
+    /// A static member does not wait for a replay that was killed, and fences one that still runs.
+    async fn join_as_replay(&self, group: &Name, dead_letters: &Name) -> Result<Consumer, Error> {
+        let builder = self.consumer(group.clone(), dead_letters.clone());
+        builder.name("replay").instance("replay").join().await
+    }
+
+    async fn has_group(&self, group: &Name, owner: &Name) -> Result<bool, Error> {
+        if owner.is_empty() || group.len() > limits::NAME_BYTES {
+            return Ok(false);
+        }
+        match self.call_group(group, NativeGroupRequest::Describe).await {
+            Err(GroupError::UnknownGroup) => Ok(false),
+            described => Ok(described.map(|_| true)?),
+        }
+    }
+
+    /// Moves the common group to the first of the other owners' `letters` that is not replayed yet.
+    /// Once letters are trimmed, only that shows that none of them was left out.
+    async fn pass_replayed(
+        &self,
+        group: &Name,
+        stream: &Name,
+        letters: LetterOwners,
+    ) -> Result<(), Error> {
+        let mut consumer = self.join_as_replay(group, stream).await?;
+        let passing = async {
+            let (common, mut firsts) = (self.offsets_in(group, stream).await?, letters.ends);
+            // It must not pass letters that were trimmed unseen.
+            firsts.retain(|it, _| common.get(it).is_none_or(|at| *at >= letters.starts[it]));
+            for (owner, places) in letters.by_owner {
+                let done = self.offsets_in(&own_group_of(group, &owner), stream).await?;
+                for place in places.iter().filter(|it| is_due(it, &done) && is_due(it, &common)) {
+                    firsts.entry(place.0).and_modify(|it| *it = place.1.min(*it));
+                }
+            }
+            advance(&mut consumer, firsts).await
+        };
+        let passed = passing.await;
+        _ = consumer.leave().await;
+        passed
     }
 
     async fn offsets_in(&self, group: &Name, stream: &Name) -> Result<Offsets, Error> {
@@ -161,6 +206,26 @@ impl Client {
     }
 }
 
+fn own_group_of(group: &Name, owner: &Name) -> Name {
+    format!("{group}.{owner}").into()
+}
+
+fn is_due((partition, offset): &Place, done: &Offsets) -> bool {
+    done.get(partition).is_none_or(|it| it <= offset)
+}
+
+/// Moves the consumer's group forward to these offsets. Unlike a reset, a member's commit is fenced.
+async fn advance(consumer: &mut Consumer, offsets: Offsets) -> Result<(), Error> {
+    let config = consumer.config.clone();
+    let done = config.client.offsets_in(&config.group, &config.subscription.stream).await?;
+    for (partition, offset) in offsets {
+        if done.get(&partition).is_none_or(|it| *it < offset) {
+            consumer.seek(partition, Start::Offset(offset)).await?;
+        }
+    }
+    consumer.commit_offsets().await
+}
+
 impl Replay<'_> {
     /// `starts` has each partition's oldest offset. Returns how many letters it replayed.
     async fn run(mut self, consumer: &mut Consumer, mut starts: Offsets) -> Result<u64, Error> {
@@ -193,6 +258,9 @@ impl Replay<'_> {
         let Ok(polled) = timeout(POLL_TIMEOUT, consumer.poll_events()).await else {
             return Ok(None);
         };
+        if *consumer.member() != self.member {
+            return Err(GroupError::UnknownMember.into());
+        }
         // A partition that was added meanwhile has no end.
         let is_before_end = |it: &ConsumerRecord| {
             self.ends.get(&it.partition).is_some_and(|&end| it.record.offset < end)

@@ -39,7 +39,8 @@ impl Replay {
         let replayed = replaying.await.map_err(|error| {
             Failure::new(Kind::Failed, error)
                 .advise(format!(
-                    "Some letters may have been replayed. See `kore group describe {group}`."
+                    "Some letters may have been replayed. See `kore group describe {group}`, \
+                     or `{group}.OWNER` if several groups have shared the stream."
                 ))
                 .advise("It is safe to run this again: no letter is replayed twice.")
         })?;

@@ -1,9 +1,9 @@
 //! A replay gives a group only its own dead letters, and says why it cannot go on.
 
 use bytes::Bytes;
-use kore_client::{DeadLetter, Event, Fetch, Offset, Retention, Start, StreamPartition};
+use kore_client::{Batch, DeadLetter, Event, Fetch, Offset, Retention, Start, StreamPartition};
 
-use crate::support::{Kore, noise, until};
+use crate::support::{Kore, noise, soon, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
 
@@ -15,7 +15,7 @@ async fn with_streams() -> Kore {
     kore
 }
 
-async fn give_up(kore: &Kore, group: &str, value: &'static str) {
+fn letter(group: &str, value: &'static str) -> Event {
     let letter = DeadLetter {
         stream: "payments".into(),
         partition: FIRST,
@@ -25,7 +25,11 @@ async fn give_up(kore: &Kore, group: &str, value: &'static str) {
         error: String::new(),
         event: Some(Event::new("key", value)),
     };
-    kore.client.append("dead", letter.encode()).await.unwrap();
+    letter.encode()
+}
+
+async fn give_up(kore: &Kore, group: &str, value: &'static str) {
+    kore.client.append("dead", letter(group, value)).await.unwrap();
 }
 
 async fn values(kore: &Kore, stream: &str) -> Vec<Bytes> {
@@ -87,7 +91,65 @@ async fn a_replay_to_a_full_stream_fails_and_names_it() {
     until("a replay names it", async || {
         let replay =
             impatient.replay_dead_letters("g".into(), "dead".into(), "ledger.retry".into());
-        names_it(crate::support::soon(replay).await.unwrap_err())
+        names_it(soon(replay).await.unwrap_err())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_trim_of_replayed_letters_stops_no_replay_but_one_of_others_does() {
+    let kore = with_streams().await;
+    let replay = |group| kore.run(&format!("stream replay dead --to {group}.retry --of {group}"));
+    let trim = async |before: u64| {
+        kore.run(&format!("stream trim dead --partition 0 --before {before} --yes")).text();
+        until("they are gone", async || values(&kore, "dead").await.is_empty()).await;
+    };
+    for round in 1..=3 {
+        for group in ["ledger", "mailer"] {
+            give_up(&kore, group, "a").await;
+            assert!(replay(group).text().contains("1 dead letter "));
+        }
+        trim(2 * round).await;
+    }
+    give_up(&kore, "ledger", "b").await;
+    give_up(&kore, "mailer", "c").await;
+    replay("ledger").text();
+    trim(8).await;
+    give_up(&kore, "mailer", "d").await;
+    replay("mailer").failed(1, &["offset 7 is no longer kept"]);
+}
+
+/// The first replay stands still from its first commit, while the stream becomes shared, or ceases to be.
+#[tokio::test]
+async fn a_paused_replay_repeats_nothing_that_a_second_one_has_sent() {
+    for begins_shared in [false, true] {
+        let kore = with_streams().await;
+        if begins_shared {
+            give_up(&kore, "mailer", "a").await;
+        }
+        let letters = Batch::new().append("dead", letter("ledger", "b")).events;
+        for _ in 0..5 {
+            let events = vec![letters[0].clone(); 1000];
+            kore.client.commit(Batch { events, ..Batch::new() }).await.unwrap();
+        }
+        let replay = || {
+            let (owner, target) = (Some("ledger".into()), "ledger.retry".into());
+            kore.client.replay_dead_letters_of(owner, "g".into(), "dead".into(), target)
+        };
+        let end = async || kore.client.end_offset("ledger.retry", FIRST).await.unwrap();
+        let mut first = std::pin::pin!(replay());
+        while end().await == Offset(0) {
+            assert!(futures::poll!(&mut first).is_pending());
+        }
+        if begins_shared {
+            kore.run("stream replay dead --to mailer.retry --of mailer --group g").text();
+            kore.run("stream trim dead --partition 0 --before 1 --yes").text();
+            until("it is the ledger's", async || values(&kore, "dead").await[0] == "b").await;
+        } else {
+            give_up(&kore, "mailer", "a").await;
+        }
+        soon(replay()).await.unwrap();
+        _ = soon(first).await;
+        assert_eq!(end().await, Offset(5000), "{begins_shared}");
+    }
 }
