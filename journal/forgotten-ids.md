@@ -44,6 +44,6 @@ The default is marked by one more millisecond, `KEEP_UNSTATED`. A flag would hav
 - A dated row has about 13 more bytes, and then seldom fits the 24 that need no allocation. The count of bytes now has all of such an allocation. An undated row has one more byte.
 - A replay with an earlier date goes through the log, as one with a later date did.
 - Dates that a wrong clock has used stay forgotten. If a cluster ran a year ahead for three days, IDs like those are refused for three days a year later. Nothing tells them from retries.
-- An earlier release did not record which dates it had seen. So what it gave up or set back is covered whole: every absent ID with an earlier first send is too old. A cluster that had bug 9207 before its upgrade still has it.
+- An earlier release did not record which dates it had seen. So what it gave up, or [set back](bugs/bug-9920-set-back-before-the-upgrade-refuses-all-ids.md) by over a day, is covered whole: every absent ID with an earlier first send is too old. A cluster that had bug 9207 before its upgrade still has it.
 - An earlier release's row still answers a late retry with any commit under its name. An undated ID that such a release has forgotten, given up or set back is new again, as it promised.
 - A name with a new first send or a longer time to keep can still run again, and an inspection's "too old" is not logged.

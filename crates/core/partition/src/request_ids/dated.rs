@@ -32,23 +32,27 @@ impl RequestIds {
     /// entry before.
     #[inline]
     pub fn leave_legacy_rule(&mut self, now: Timestamp) {
-        if self.legacy().is_some() {
-            self.rule = IdRule::Current(self.forgotten_as_of(now));
+        if let Some(legacy) = self.legacy() {
+            let extension = legacy.extension(now);
+            if !extension.is_zero() {
+                self.move_chosen(extension.as_millis() as i64);
+            }
+            self.rule = IdRule::Current(self.forgotten_as_of(extension, now));
         }
     }
 
     #[cold]
-    fn forgotten_as_of(&self, now: Timestamp) -> ForgottenIds {
+    fn forgotten_as_of(&self, extension: Duration, now: Timestamp) -> ForgottenIds {
         match &self.rule {
-            IdRule::Legacy(legacy) => legacy.forgotten(self.chosen.len() > 0, now),
+            IdRule::Legacy(legacy) => legacy.forgotten(self.chosen.len() > 0, extension, now),
             IdRule::Current(forgotten) => forgotten.clone(),
         }
     }
 
     /// Takes in what another group has forgotten, before its rows are loaded. `now` is that group's time.
     pub fn absorb_forgotten(&mut self, other: &Self, now: Timestamp) {
-        let mut forgotten = self.forgotten_as_of(now);
-        forgotten.merge(&other.forgotten_as_of(now), now);
+        let mut forgotten = self.forgotten_as_of(Duration::ZERO, now);
+        forgotten.merge(&other.forgotten_as_of(Duration::ZERO, now), now);
         self.rule = IdRule::Current(forgotten);
     }
 

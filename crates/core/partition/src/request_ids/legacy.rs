@@ -72,18 +72,40 @@ impl LegacyRule {
         self.first_sends.newest.clamp(now, now + limits::FIRST_SEND_AHEAD_MAX)
     }
 
+    /// How much longer to keep the log's rows, if it has had first sends that are still to come. Any row
+    /// may have answered those, so one that ended sooner would refuse new IDs. It also undoes a
+    /// set-back, so that each row's key bounds its ends again.
+    pub(super) fn extension(&self, now: Timestamp) -> Duration {
+        let FirstSends { newest, newest_before_set_back, set_back, .. } = self.first_sends;
+        if newest <= now {
+            return Duration::ZERO;
+        }
+        let set_back = if newest_before_set_back > now { set_back } else { Duration::ZERO };
+        (newest - now).max(set_back).min(limits::FIRST_SEND_AHEAD_MAX) + limits::COPY_DELAY
+    }
+
     /// Covers every ID that the log may have answered by `now`, and has no row for. The rows that it
-    /// has moved back or given up may have had any end.
-    pub(super) fn forgotten(&self, has_rows: bool, now: Timestamp) -> ForgottenIds {
-        let FirstSends { newest, newest_before_set_back, newest_given_up, .. } = self.first_sends;
+    /// has given up may have had any end. So may those that it has moved back, unless their
+    /// `extension` makes up for that.
+    pub(super) fn forgotten(
+        &self,
+        has_rows: bool,
+        extension: Duration,
+        now: Timestamp,
+    ) -> ForgottenIds {
+        let FirstSends { newest, newest_before_set_back, set_back, newest_given_up } =
+            self.first_sends;
         if !has_rows && self.first_sends == FirstSends::default() {
             return ForgottenIds::default();
         }
         let mut forgotten = ForgottenIds::inheriting(newest.max(now));
         forgotten.add(DateRange::up_to(now, now.moved(-1)), now);
-        let moved = newest_before_set_back.max(newest_given_up);
-        if moved > Timestamp(0) {
-            forgotten.add(DateRange::up_to(moved, Timestamp(u64::MAX)), now);
+        let never = Timestamp(u64::MAX);
+        let end = if set_back <= extension { now + set_back } else { never };
+        for (moved, end) in [(newest_before_set_back, end), (newest_given_up, never)] {
+            if moved > Timestamp(0) {
+                forgotten.add(DateRange::up_to(moved, end), now);
+            }
         }
         forgotten
     }

@@ -392,3 +392,61 @@ fn the_rule_of_earlier_releases_has_every_known_fault() {
     let known = [RanAgain, RanAgainWithoutKeep, InheritedRanAgain, AnothersOutcome, NewIdRefused];
     assert!(known.iter().chain([&RefusedForLong]).all(|it| found.contains(it)), "{found:?}");
 }
+
+fn batch(name: u8, ahead: i64, keep: i64) -> Step {
+    Step::Send { name, clock: CallerClock::AheadOfCluster(ahead), keep, kind: Kind::Batch }
+}
+
+/// Whether a new ID with this time to keep, which was first sent a second ago, runs after these steps.
+fn runs_after(steps: &[Step], keep: i64) -> bool {
+    let mut world = World::new();
+    for &step in steps.iter().chain(&[Step::Pass(2 * SECOND), batch(u8::MAX, -SECOND, keep)]) {
+        assert_eq!(world.take(step), Ok(()));
+    }
+    world.sent.last().is_some_and(|it| it.has_run)
+}
+
+#[test]
+fn a_fast_client_of_an_earlier_release_refuses_no_new_id() {
+    let fast = [batch(0, 8 * HOUR, HOUR), batch(1, 0, HOUR), Step::Upgrade];
+    // The new ID comes just as a row ends, or would have.
+    for time in [HOUR, 9 * HOUR, 17 * HOUR] {
+        assert!(runs_after(&[&fast[..], &[Step::Pass(time - SECOND)]].concat(), UNSTATED));
+    }
+}
+
+fn set_back_and_upgrade() -> [Step; 4] {
+    [Step::AcceptClocks(HOUR), batch(0, 0, HOUR), Step::AcceptClocks(0), Step::Upgrade]
+}
+
+#[test]
+fn a_set_back_under_an_earlier_release_refuses_no_id_that_is_kept_for_longer() {
+    assert!(runs_after(&set_back_and_upgrade(), DAY));
+}
+
+#[test]
+#[should_panic(expected = "known issue 9922")]
+fn a_set_back_under_an_earlier_release_refuses_no_id_without_a_time_to_keep() {
+    assert!(runs_after(&set_back_and_upgrade(), UNSTATED), "known issue 9922");
+}
+
+#[test]
+#[should_panic(expected = "known issue 9922")]
+fn an_order_beside_a_fast_client_of_an_earlier_release_refuses_no_new_id() {
+    let steps = [batch(0, 8 * HOUR, HOUR), Step::GiveUp { over: 7 * DAY }, Step::Upgrade];
+    assert!(runs_after(&steps, DAY), "known issue 9922");
+}
+
+/// Few other histories have a small set-back just before the upgrade, and no order that covers it.
+#[test]
+fn no_id_that_an_earlier_release_has_set_back_runs_again() {
+    let is_plain = |it: &Step| matches!(it, Step::Send { .. } | Step::Retry { .. } | Step::Pass(_));
+    let plain = |most| {
+        let steps = prop::collection::vec(step(), 0..most);
+        steps.prop_map(move |it| Vec::from_iter(it.into_iter().filter(is_plain)))
+    };
+    check((plain(8), plain(4), history()).prop_map(|(ahead, corrected, later)| {
+        let [wrong, right] = [2 * HOUR, 0].map(|it| vec![Step::AcceptClocks(it)]);
+        [wrong, ahead, right, corrected, vec![Step::Upgrade], later].concat()
+    }));
+}

@@ -299,6 +299,22 @@ async fn a_forgotten_retry_whose_records_are_deleted_and_older_than_their_produc
     assert_ne!(retry_with_nothing_left(LONG_AGO).await, Ok(10), "known issue 2314");
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue 9923")]
+async fn an_old_producers_late_records_are_appended_where_another_ones_are_all_deleted() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(insist(&mut wire, stamped(PRODUCER + 1, 0, 0, &events(["old"]))).await, Ok(0));
+    kore.run(&format!("stream trim {STREAM} --partition 0 --before 1 --yes")).text();
+    let (began, mut answer) = (1000 * (PRODUCER as u64 >> 32), Ok(0));
+    until("the leader answers", async || {
+        answer = wire.produce(0, ten_at(0, began + 1)).await;
+        answer != Err(Code::NotLeaderOrFollower)
+    })
+    .await;
+    assert_eq!(answer, Ok(1), "known issue 9923");
+}
+
 /// Its row lists nothing before the gap, as if that were from before cluster version 3.
 #[tokio::test]
 async fn a_record_batch_that_was_skipped_is_not_taken_for_a_later_one_with_the_same_records() {
