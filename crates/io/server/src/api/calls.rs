@@ -242,6 +242,8 @@ impl Api {
             }
             Response::NoOutcome => Err(refused(invalid)),
             too_old @ Response::Unknown(UnknownOutcome::TooOld) => Err(too_old),
+            // The batch may have run, and this says how to find out.
+            of_id @ Response::NotAttempted(NotAttempted::Invalid(_)) => Err(of_id),
             _ => Err(Response::NotAttempted(NotAttempted::Unavailable { partition })),
         }
     }

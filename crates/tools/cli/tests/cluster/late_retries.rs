@@ -105,6 +105,8 @@ async fn a_forgotten_id_is_too_old_for_a_retry_a_cancel_and_an_inspection_on_eve
     for answer in [unkept.batch(&add("paid", 1)).await, unkept.get("/v1/batch/outcome").await] {
         assert!(answer.json(400).to_string().contains("Idempotency-Keep"));
     }
+    let invalid = json!({ "parts": [{ "put": { "table": "missing", "key": "k", "value": "1" } }] });
+    assert!(unkept.batch(&invalid).await.json(400).to_string().contains("Idempotency-Keep"));
     for verb in ["cancel", &format!("--add {TABLE} paid 1 --request-id")] {
         kore.run(&format!("batch {verb} {}", flags.replace("--keep 1s ", "")))
             .failed(2, &["--keep"]);
