@@ -73,6 +73,15 @@ impl ClusterMap {
         }
     }
 
+    /// Dates the proposal for this map once it has skipped to `version`, since a skip forgets no token.
+    pub fn redate(&self, mut proposal: MetadataProposal, version: u64) -> MetadataProposal {
+        if matches!(proposal.first_send, FirstSend::After(_)) && !self.may_have_forgotten(&proposal)
+        {
+            proposal.first_send = FirstSend::After(version);
+        }
+        proposal
+    }
+
     pub(crate) fn remember(&mut self, token: u64, first_send: FirstSend) {
         if self.recent_tokens.len() == RECENT_TOKENS_MAX {
             self.recent_tokens.pop_front();

@@ -425,7 +425,7 @@ impl ControlReplica {
         }
         let mut map = self.map.clone();
         map.skip_to_version(term.0);
-        let result = map.apply(proposal);
+        let result = map.apply(self.map.redate(proposal, term.0));
         // A new table is refused until the Raft groups have answered, and only this map asks them.
         if map.version > term.0 || (result.is_err() && map.is_reserving_numbers()) {
             self.map = map;
@@ -535,6 +535,8 @@ type Applied = (u64, Result<(), NotAttempted>);
 
 #[cfg(test)]
 mod tests {
+    use kore_control::FirstSend;
+
     use super::*;
     use crate::WorkerId;
     use crate::fixture::{NOW, worker_state};
@@ -603,6 +605,19 @@ mod tests {
                 assert_ne!(control.map, old.map(end));
             }
         }
+    }
+
+    #[test]
+    fn a_new_epoch_makes_no_change_too_old() {
+        let mut control = restart(Vec::new());
+        let mut send = |token, after: Option<u64>, term| {
+            let first_send = FirstSend::After(after.unwrap_or(control.map.version));
+            let change = MetadataChange::ClearTears;
+            control.apply_change(MetadataProposal { token, change, first_send }, term)
+        };
+        (1..1100).for_each(|token| send(token, None, OLD_TERM).unwrap());
+        assert_eq!(send(1100, None, first_term(7)), Ok(()));
+        assert_eq!(send(1, Some(1), first_term(8)), Err(ClusterMap::forgotten_change()));
     }
 
     #[test]
