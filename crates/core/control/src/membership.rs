@@ -98,8 +98,8 @@ impl ClusterMap {
     }
 
     /// Retires the member at the new member's address, and gives the new one its replicas. A disk
-    /// that was a member before gets its old node ID back, since its logs belong to that node. A drain or
-    /// a removal goes on.
+    /// that was a member before gets its old node ID back, since its logs belong to that node. A removal
+    /// goes on, and so does a drain that has replicas left to move.
     pub(crate) fn replace(
         &mut self,
         member: ClusterMember,
@@ -114,7 +114,9 @@ impl ClusterMap {
         let Some(old) = self.node_at(&member.address).filter(|_| members == self.ring) else {
             return Err(Invalid::Malformed("the members have changed meanwhile".into()));
         };
-        let inherits = self.cluster_version >= ClusterVersion::INHERITED_DRAINS;
+        let is_drained = self.members[&old].state == NodeState::Draining
+            && !self.groups().any(|(_, placement)| placement.is_held_by(old));
+        let inherits = self.cluster_version >= ClusterVersion::INHERITED_DRAINS && !is_drained;
         let state = if inherits { self.members[&old].state } else { NodeState::Active };
         let member = self.members.entry(new).or_insert(member);
         (member.state, member.silent_since) = (state, None);

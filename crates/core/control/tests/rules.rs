@@ -412,6 +412,22 @@ fn an_upgrade_assumes_nothing_of_where_an_earlier_release_put_keys() {
 }
 
 #[test]
+fn a_replacement_inherits_only_a_drain_that_has_replicas_left() {
+    for (has_ended, expected) in [(false, NodeState::Draining), (true, NodeState::Active)] {
+        let (mut map, node) = (cluster(4), NodeId(2));
+        apply(&mut map, MetadataChange::SetNodeState { node, state: NodeState::Draining }).unwrap();
+        for placement in map.placements.iter_mut().chain([&mut map.control]).filter(|_| has_ended) {
+            placement.replicas = [1, 3, 4].map(NodeId).into();
+        }
+        let (address, members) = (map.members[&node].address.clone(), map.ring.clone());
+        let replace =
+            MetadataChange::Replace { disk: DiskId(9), address, rack: "".into(), members };
+        apply(&mut map, replace).unwrap();
+        assert_eq!(map.members[&NodeId(5)].state, expected);
+    }
+}
+
+#[test]
 fn a_removal_goes_on_when_the_nodes_disk_is_replaced() {
     let mut map = cluster(4);
     let (node, state) = (NodeId(2), NodeState::Removing);
