@@ -265,11 +265,11 @@ impl Node {
             .is_some_and(|placement| placement.holders().any(|node| node == self.id))
     }
 
-    /// Whether the partitions have been placed, and each replica here knows of a leader.
+    /// Whether the partitions have been placed, and each replica here knows of a leader. One that is
+    /// leaving need not, because it is sent no entries once it has lost its vote.
     pub fn is_ready(&self) -> bool {
         let map = self.view.map();
-        let mut groups = map.groups().map(|(group, _)| group);
-        map.is_formed()
-            && groups.all(|g| !self.has_replica(&map, g) || self.view.leader(g).is_some())
+        let mut staying = map.groups().filter(|(_, it)| it.replicas.contains(&self.id));
+        map.is_formed() && staying.all(|(group, _)| self.view.leader(group).is_some())
     }
 }

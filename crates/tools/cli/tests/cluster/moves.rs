@@ -18,7 +18,8 @@ const EVENT_BYTES: usize = 100_000;
 /// The only partition has so many events, in no log. `prepare` runs before the move begins.
 async fn in_a_move(prepare: impl AsyncFnOnce(&Kore)) -> Kore {
     let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=64KiB".into()];
-    let mut kore = Kore::start_with(Options { partitions: 1, flags, ..Kore::options(3) }).await;
+    let options = Options { partitions: 1, flags, reserves_http: true, ..Kore::options(3) };
+    let mut kore = Kore::start_with(options).await;
     for _ in 0..EVENTS {
         kore.client.append(STREAM, kore_model::Event::new("k", noise(EVENT_BYTES))).await.unwrap();
     }
@@ -61,6 +62,16 @@ async fn a_move_hides_no_trim_and_fails_no_read_from_a_time() {
     until("the oldest event is the first that is kept", begins_there).await;
     let dropped = Invalid::OffsetDropped { asked: Offset(0), first: Offset(150) };
     assert_eq!(fetch(&kore, Start::Offset(Offset(0))).await.unwrap_err(), dropped.into());
+    assert!(kore.replica(3, 0).await.missing_events > 0, "the move ended too soon");
+}
+
+/// `kore cluster upgrade` waits for this too.
+#[tokio::test]
+async fn a_node_that_restarts_with_leaving_replicas_is_ready() {
+    let mut kore = in_a_move(async |_| {}).await;
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    until("it is ready", async || kore.http(0).get("/readyz").await.status == 200).await;
     assert!(kore.replica(3, 0).await.missing_events > 0, "the move ended too soon");
 }
 

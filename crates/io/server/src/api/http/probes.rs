@@ -30,8 +30,10 @@ pub struct RaftGroupCounts {
 impl RaftGroupCounts {
     pub fn of(node: &Node) -> Self {
         let (map, mut held) = (node.view.map(), Self::default());
-        for (group, _) in map.groups().filter(|(_, placement)| placement.is_held_by(node.id)) {
+        for (group, placement) in map.groups().filter(|(_, it)| it.is_held_by(node.id)) {
             match node.view.leader(group) {
+                // A leaving replica is sent no entries once it has lost its vote.
+                None if placement.leaving.contains(&node.id) => {}
                 None => held.leaderless += 1,
                 Some(leader) if leader == node.id => held.led += 1,
                 Some(_) => held.followed += 1,
