@@ -135,3 +135,21 @@ impl RequestIds {
         place.map(|it| self.outcome_at(it).dates(it.0, forgotten)).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue 9944")]
+    fn a_batch_with_no_time_to_keep_runs_though_it_was_first_sent_before_the_upgrade() {
+        let (first_sent, keep) = (Timestamp(1_800_000_000_000), limits::KEEP_UNSTATED);
+        let lifetime = IdLifetime::FirstSent { first_sent, keep };
+        let id = |name| RequestIdPart { digest: [name; 16], fingerprint: [name; 8], lifetime };
+        let (mut ids, now) = (RequestIds::new(Duration::from_secs(60)), first_sent.moved(30));
+        ids.note_as_before(&id(1), first_sent, keep);
+        assert_eq!(ids.duplicate(&id(2), now, now), None);
+        ids.leave_legacy_rule(now);
+        assert_eq!(ids.duplicate(&id(2), now, now), None, "known issue 9944");
+    }
+}
