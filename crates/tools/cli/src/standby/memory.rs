@@ -35,7 +35,8 @@ impl RenewalFiles {
     /// Deletes the copy in memory. The others count for nothing without it.
     pub fn discard(&self) -> io::Result<()> {
         match fs::remove_file(&self.in_memory) {
-            Err(why) if why.kind() != io::ErrorKind::NotFound => Err(why),
+            // A read-only file system refuses even if it has no such file.
+            Err(why) if !matches!(self.in_memory.try_exists(), Ok(false)) => Err(why),
             _ => Ok(()),
         }
     }
