@@ -112,3 +112,31 @@ fn a_node_that_is_ahead_when_the_others_accept_the_clocks_ends_no_lifetime_early
         });
     }
 }
+
+/// Plays a story with NTP. Only the `broken` promise counts as the open bug.
+fn show_open_bug(bug: &str, broken: &str, story: impl Fn(&mut World) -> Verdict) {
+    tell(true, |world| {
+        story(world).inspect_err(|why| assert!(!why.contains(broken), "{bug}: {why}"))
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 9960")]
+fn a_reboot_while_a_jumped_clock_is_in_doubt_ends_no_lifetime_early() {
+    show_open_bug("known issue 9960", "a key ended early", |world| {
+        world.go_on(&[(Set(Off), &[1, 2], 500), (JumpUptime(8000), &[0], 500)])?;
+        world.go_on(&[(Wake, &[1, 2], 3000), (Set(Off), &[0], 500), (Wake, &[0], 4000)])?;
+        world.end_a_doubt()?;
+        world.run_for(Duration::from_secs(20))
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 9962")]
+fn a_power_cut_after_the_wall_clocks_have_stepped_back_shows_no_key_late() {
+    show_open_bug("known issue 9962", "a key was shown late", |world| {
+        world.faults = Faults::Stops;
+        world.go_on(&[(Trust, ALL, 0), (Jump(-6000), ALL, 5000), (Set(Off), ALL, 10_000)])?;
+        world.go_on(&[(Wake, ALL, 20_000)])
+    });
+}

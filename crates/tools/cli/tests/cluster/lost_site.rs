@@ -1,6 +1,8 @@
 //! A cluster that has a standby serves only under its site lease, which a promotion waits out. The
 //! simulator has the races.
 
+use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use kore_backup::protocol::{NodeRequest, NodeResponse, decode, encode};
@@ -11,6 +13,7 @@ use tempfile::{NamedTempFile, TempDir};
 
 use crate::backup::{pay, payment};
 use crate::backup_follow::{Running, Store};
+use crate::identity::has_run_with_own_mounts;
 use crate::kafka::wire::{self, Wire};
 use crate::standby::{fence, is_fenced, stand_by, stand_by_with, standby, take_over};
 use crate::support::command::{command, init_backups};
@@ -439,4 +442,43 @@ async fn a_standby_refuses_another_length_than_its_locations_lease_has() {
         format!("--nodes {0} --into {0}={1}", second.address(0), second.data_dir(0).display());
     standby(&store, "run", &format!("{flags} --lease 1s")).failed(2, &["from 2s to 1h"]);
     standby(&store, "run", &format!("{flags} --lease 9s")).failed(1, &["a lease of 4s"]);
+}
+
+#[tokio::test]
+async fn a_standby_that_cannot_write_to_shared_memory_is_promoted() {
+    const NAME: &str = "lost_site::a_standby_that_cannot_write_to_shared_memory_is_promoted";
+    if has_run_with_own_mounts(NAME) {
+        return;
+    }
+    let mount = Command::new("mount").args(["-o", "remount,bind,ro", "/dev/shm"]).status();
+    assert!(mount.unwrap().success());
+    let (mut kore, store) = (Kore::start(1).await, Store::new());
+    let (follower, mut second, machines) = protect(&kore, &store, 1).await;
+    drop(follower);
+    kore.nodes.kill(0);
+    standby(&store, "promote", LOST).text();
+    take_over(machines, &mut second).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 9963")]
+async fn a_survivor_that_has_lost_its_log_does_not_block_a_lost_sites_promotion() {
+    let (mut kore, store) = (Kore::start(3).await, Store::new());
+    let (follower, mut second, machines) = protect(&kore, &store, 1).await;
+    let lease = standby_state(&kore).await.leases[0].id;
+    drop(follower);
+    (0..3).for_each(|node| kore.nodes.kill(node));
+    for lost in ["wal", "checkpoints"] {
+        fs::remove_dir_all(kore.nodes.data_dir(0).join(lost)).unwrap();
+    }
+    kore.nodes.restart(0).unwrap();
+    let survivor = kore.client.map().node_at(kore.nodes.address(0)).unwrap();
+    let ask = async || {
+        let node = kore.client.backup_connection(&kore.client.map(), survivor).await.ok()?;
+        decode::<NodeResponse>(&node.call(encode(&NodeRequest::NeedsLease(lease))).await.ok()?)
+    };
+    until("the survivor answers", async || ask().await.is_some()).await;
+    assert!(!matches!(ask().await, Some(NodeResponse::NeedsLease(false))), "known issue 9963");
+    standby(&store, "promote", LOST).text();
+    take_over(machines, &mut second).await;
 }
