@@ -827,7 +827,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-9417-promoted-node-cannot-restart](bug-9417-promoted-node-cannot-restart.md) | A node of a promoted site could not restart under its supervisor. | The directory records its promotion. | Fixed. |
 | [bug-9418-switch-waits-for-rare-points](bug-9418-switch-waits-for-rare-points.md) | With rare restore points, a planned switch fenced the site and failed. | A fence makes points due every two seconds. | Fixed. |
 | [bug-9500-transaction-commits-without-refused-records](bug-9500-transaction-commits-without-refused-records.md) | A Kafka transaction committed in part, with its offsets, after Kore had refused some records. | A refusal makes the transaction abort-only, or its records owed. | Fixed. |
-| [bug-9501-self-assigned-consumer-cannot-commit](bug-9501-self-assigned-consumer-cannot-commit.md) | A self-assigned consumer of KIP-848 could not commit, and skipped events. | In an empty group, a negative generation names no member. | Fixed. |
+| [bug-9501-self-assigned-consumer-cannot-commit](bug-9501-self-assigned-consumer-cannot-commit.md) | A self-assigned consumer of KIP-848 could not commit, and skipped events. | In a group that nobody has joined, a negative generation names no member. | Fixed. |
 | [bug-9502-aiokafka-resets-after-a-failover](bug-9502-aiokafka-resets-after-a-failover.md) | aiokafka took an error of OffsetFetch for a missing offset, and skipped events. | Each partition has the error too. | Fixed. |
 | [bug-9503-client-taken-for-kafkajs](bug-9503-client-taken-for-kafkajs.md) | kafka-python passed for KafkaJS, so one late EndTxn committed aborted records. | The exemption is a setting. | Fixed. |
 | [bug-9504-franz-go-sees-no-features](bug-9504-franz-go-sees-no-features.md) | franz-go 1.22 often saw no features, and kept its epoch. | The refusal of ApiVersions makes it ask again. | Fixed. |
@@ -866,3 +866,21 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-9806-look-up-does-not-wait](bug-9806-look-up-does-not-wait.md) | A look-up did not wait for a build. | A look-up is retried outside the retry budget while its index is being built. | Fixed. |
 | [bug-9807-tail-stalls-at-a-follower](bug-9807-tail-stalls-at-a-follower.md) | An HTTP tail stalled in silence at a follower. | While a tail that relies on one node is quiet, that node checks that its replica still has what the leader has. | Fixed. |
 | [bug-9618-root-returns-at-a-stopped-node](bug-9618-root-returns-at-a-stopped-node.md) | Root stays on at a node that was stopped while it was turned off. | Open: only a running node sees that its `root.hash` is gone. | Open. |
+| [bug-9719-indexed-sweeps-fall-behind](bug-9719-indexed-sweeps-fall-behind.md) | Sweeps of an indexed table fell behind its writers for good. | What writers earn for a sweep is not charged for indexes. | Fixed. |
+| [bug-9900-paused-replay-doubles-letters](bug-9900-paused-replay-doubles-letters.md) | A paused replay doubled the letters that a second one had sent. | A replay that has lost its place fails, and every replay fences both groups that can hold its progress. | Fixed. |
+| [bug-9901-left-member-moves-offset-back](bug-9901-left-member-moves-offset-back.md) | A member that had left moved its group's offset back. | A member ID with a negative generation resets only a group that has never had a member. | Fixed. |
+| [bug-9902-replay-fails-after-a-trim](bug-9902-replay-fails-after-a-trim.md) | After a trim of replayed letters, every replay failed. | The common group stands at the first letter that is not replayed, and each replay starts no earlier. | Fixed. |
+| [bug-9920-set-back-before-the-upgrade-refuses-all-ids](bug-9920-set-back-before-the-upgrade-refuses-all-ids.md) | After a set-back and an upgrade, every new dated ID was too old. | What an earlier release has set back is covered only as far as it was set back. | Fixed. |
+| [bug-9921-fast-client-before-the-upgrade-refuses-new-ids](bug-9921-fast-client-before-the-upgrade-refuses-new-ids.md) | A fast client before the upgrade made new IDs invalid after it. | No row of an earlier release ends before the newest first send that its log has had. | Fixed. |
+| [bug-9922-dates-that-an-earlier-release-did-not-record](bug-9922-dates-that-an-earlier-release-did-not-record.md) | An upgrade soon after a set-back or an order refuses new IDs. | An ID that an earlier release may have forgotten is refused. | Open. |
+| [bug-9923-late-event-blocks-an-old-producer](bug-9923-late-event-blocks-an-old-producer.md) | A day-late event blocks an old producer on a quiet topic. | A record batch that may be stored already times out. | Open. |
+| [bug-9924-invalid-batch-is-unavailable-for-ever](bug-9924-invalid-batch-is-unavailable-for-ever.md) | An invalid batch with no time to keep was unavailable for ever. | If the lookup of an invalid batch's ID is refused, the batch gets that refusal. | Fixed. |
+| [bug-9940-first-change-of-an-epoch-too-old](bug-9940-first-change-of-an-epoch-too-old.md) | The first change after `trust-disk` was "too old". | Its age is counted before the skip. | Fixed. |
+| [bug-9941-new-disk-stays-drained](bug-9941-new-disk-stays-drained.md) | The runbook for a slow disk left the node drained. | A drain that has ended is not inherited. | Fixed. |
+| [bug-9942-leaving-node-never-ready](bug-9942-leaving-node-never-ready.md) | `kore cluster upgrade` failed during a drain, though it had worked. | A leaving replica needs no leader for readiness. | Fixed. |
+| [bug-9943-new-backup-cannot-read-the-old-map](bug-9943-new-backup-cannot-read-the-old-map.md) | The new `backup follow` could not follow 0.3.0. | None in the code. The manual starts it after the switch. | Worked around. |
+| [bug-9944-upgrade-refuses-http-retries](bug-9944-upgrade-refuses-http-retries.md) | An upgrade makes HTTP retries with no time to keep fail with 400. | None. | Open. |
+| [bug-9960-restart-forgets-a-jumped-clock](bug-9960-restart-forgets-a-jumped-clock.md) | A restart while a jumped clock is in doubt ends keys early. | Open: the doubt is only in memory. | Open. |
+| [bug-9961-read-only-shared-memory](bug-9961-read-only-shared-memory.md) | A standby that could not write to `/dev/shm` blocked a lost site's promotion. | A copy that does not exist needs no deleting. | Fixed. |
+| [bug-9962-power-cut-after-a-step-back](bug-9962-power-cut-after-a-step-back.md) | After the wall clocks step back, a power cut prolongs every key by the step. | Open: a stop is measured by a lead that has no sign. | Open. |
+| [bug-9963-damaged-survivor-denies-the-lease](bug-9963-damaged-survivor-denies-the-lease.md) | One damaged survivor of a lost site blocks its promotion. | Open: it denies the lease by an old map. | Open. |

@@ -16,7 +16,7 @@ Each read the code, and ran the unchanged program as separate processes. The mac
 | Fixes of sites, clocks and operating | 8 | Two online upgrades, one with a standby. |
 
 Four finds in the fixes had one cause: the map in a node's identity, or one that it has replayed, was taken for the cluster's present map.
-These tests did not cover the fixes from bug 9700 on, or the fixes of their own finds.
+A fourth test, of the fixes from bug 9700 to 9899, soon found [bug 9719](../bugs/bug-9719-indexed-sweeps-fall-behind.md) and the fetch below. The fixes of these tests' own finds have had no independent test.
 
 ## Open, with no test
 
@@ -26,6 +26,7 @@ These tests did not cover the fixes from bug 9700 on, or the fixes of their own 
 | A routed look-up needs every Raft group. | `Client::snapshot` always cuts all groups. |
 | Readers that subscribe together pass the memory limit, and fail writes. | Each confirms its own position. They should share any confirmation that began after they came. |
 | Deleted long keys, expiring indexed rows and snapshots pass the memory limit. Repairs overfill a node. | A replica's size leaves out tombstones, indexes and sorted keys, and the planner estimates disks. `TableTotals` is the place for one footprint. |
+| A slow fetch of a busy compacted stream never ends. | The fix of bug 9700 moves the end at every page. Only keys that have had no event need that. It stays, since leaving keys out was worse. |
 | An empty node stays with a slow sender. | It leaves only one that is silent. |
 | Two broken links stop healthy partitions' batches. | A leader's letters go only through the other group's replicas. They should go through any member. |
 | A tail at a node that is cut off stalls. | Its relay retries for ever, and should end the tail as unavailable. |

@@ -45,9 +45,12 @@ impl SweepBudget {
             self.earlier_sweeps = std::mem::take(&mut self.sweeps);
         }
         self.sweeps += 1;
-        let share = self.allowance / self.sweeps.max(self.earlier_sweeps);
+        let sweeps = self.sweeps.max(self.earlier_sweeps);
+        let share = self.allowance / sweeps;
+        // A writer logs nothing for a row's indexes, so what it earns must not be charged for them.
+        let fixed = TICK_BYTES * ROW_BYTES / (ROW_BYTES + indexes * INDEX_BYTES);
         SweepLimits {
-            rows: share / (ROW_BYTES + indexes * INDEX_BYTES),
+            rows: (fixed + self.allowance.saturating_sub(TICK_BYTES)) / sweeps / ROW_BYTES,
             published_bytes: if has_spare_memory { share } else { share / SCARCE_DIVISOR },
         }
     }
@@ -67,5 +70,14 @@ mod tests {
         assert!(total(1 << 40) < 4 * TICK_BYTES, "it has yet to know how many there are");
         assert_eq!(total(1 << 40), TICK_BYTES);
         assert_eq!(total((1 << 40) + TICK_BYTES as u64), 3 * TICK_BYTES);
+    }
+
+    #[test]
+    fn a_sweep_removes_as_many_indexed_rows_as_were_written() {
+        let (mut budget, now) = (SweepBudget::default(), Instant(0) + 100 * TICK);
+        let idle = budget.take((now, 0), 8, true).rows;
+        let (rows, row_bytes) = (1000, 50);
+        assert!(idle < 100);
+        assert!(budget.take((now + TICK, rows * row_bytes), 8, true).rows >= rows as usize);
     }
 }
