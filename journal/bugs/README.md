@@ -884,3 +884,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 | [bug-9961-read-only-shared-memory](bug-9961-read-only-shared-memory.md) | A standby that could not write to `/dev/shm` blocked a lost site's promotion. | A copy that does not exist needs no deleting. | Fixed. |
 | [bug-9962-power-cut-after-a-step-back](bug-9962-power-cut-after-a-step-back.md) | After the wall clocks step back, a power cut prolongs every key by the step. | Open: a stop is measured by a lead that has no sign. | Open. |
 | [bug-9963-damaged-survivor-denies-the-lease](bug-9963-damaged-survivor-denies-the-lease.md) | One damaged survivor of a lost site blocks its promotion. | Open: it denies the lease by an old map. | Open. |
+| [bug-9808-leaders-leave-at-the-start](bug-9808-leaders-leave-at-the-start.md) | Leaders of a new cluster handed over for a moment without the time. | A replica leads for its first second without the time. | Fixed. |
+| [bug-9809-planner-polls-by-detour](bug-9809-planner-polls-by-detour.md) | The planner's polls took detours. | The planner asks each member directly. | Fixed. |

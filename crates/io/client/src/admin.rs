@@ -300,7 +300,24 @@ impl Client {
     /// Returns one member's status. It fails if the member's address leads to another node, or to
     /// another cluster.
     pub async fn member_status(&self, map: &ClusterMap, node: NodeId) -> Result<NodeStatus, Error> {
-        let target = self.driver.member_by_any_way(map, node);
+        self.status_at(self.driver.member_by_any_way(map, node), map, node).await
+    }
+
+    /// The same with no detour, for a caller that must know whether it reaches the member itself.
+    pub async fn direct_member_status(
+        &self,
+        map: &ClusterMap,
+        node: NodeId,
+    ) -> Result<NodeStatus, Error> {
+        self.status_at(self.driver.member(map, node), map, node).await
+    }
+
+    async fn status_at(
+        &self,
+        target: ConnectTarget,
+        map: &ClusterMap,
+        node: NodeId,
+    ) -> Result<NodeStatus, Error> {
         let status = GrpcClient::ask(target, self.timeout, GrpcClient::node_status).await?;
         if status.node != node {
             let why = format!("node {} answers in its place", status.node);

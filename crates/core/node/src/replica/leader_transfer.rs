@@ -26,6 +26,8 @@ use crate::message::Eligibility;
 const CHECKS_BEFORE_TRANSFER: Range<usize> = 5..15;
 /// How long a leader waits for its log to drain, and then again for the transferee to be elected.
 const TRANSFER_TIMEOUT_TICKS: usize = 2;
+/// Nodes that start together learn the time a moment apart, so a replica leads this long without it.
+const TICKS_WITHOUT_TIME: usize = 100;
 
 /// What a leader knows of possible transferees, and the transfer that is under way.
 #[derive(Debug, Default)]
@@ -143,7 +145,10 @@ impl RaftGroup {
     /// replica would do better.
     pub(super) fn transfer_if_impaired_or_leaving(&mut self, cx: &Context) {
         self.leader_transfer.ticks += 1;
-        let (replicas, ours) = (cx.replicas(self.group), self.eligibility(cx));
+        let is_starting = self.leader_transfer.ticks <= TICKS_WITHOUT_TIME
+            && self.incapacity(cx) == Some(Incapacity::NoTime);
+        let ours = if is_starting { self.eligibility_by_health(cx) } else { self.eligibility(cx) };
+        let replicas = cx.replicas(self.group);
         // The map may change back during joint consensus, but the change of membership must still
         // finish.
         let voters = Some(&self.membership().voters).filter(|it| !it.contains(&cx.id()));

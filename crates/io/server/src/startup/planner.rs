@@ -93,7 +93,7 @@ async fn poll(client: &Client, map: &ClusterMap, nodes: Vec<NodeId>) -> Vec<(Nod
     let gap = if map.is_large() { POLL_GAP } else { Duration::ZERO };
     let ask = async |(node, nth): (NodeId, u32)| {
         sleep(gap * nth).await;
-        Some((node, client.member_status(map, node).await.ok()?))
+        Some((node, client.direct_member_status(map, node).await.ok()?))
     };
     let questions: Vec<_> = nodes.into_iter().zip(0..).map(ask).collect();
     join_all(questions).await.into_iter().flatten().collect()
